@@ -38,6 +38,50 @@ fn isolate_nodes(simulation: &mut Simulation, nodes: Range<usize>) {
     simulation.cluster.network.block_directions(directions);
 }
 
+/// Blocks the traffic between `nodes` and `peers`.
+fn partition_nodes(simulation: &mut Simulation, nodes: &[usize], peers: &[usize]) {
+    let directions = nodes.iter().flat_map(|&node| peers.iter().flat_map(move |&peer| [(node, peer), (peer, node)]));
+    simulation.cluster.network.block_directions(directions);
+}
+
+fn list_active_primaries(simulation: &mut Simulation) -> Vec<usize> {
+    let nodes = simulation.cluster.list_nodes(Role::Primary);
+    nodes.filter(|node| simulation.cluster.get_status(*node)["state"] == "active").collect()
+}
+
+#[test]
+fn stay_stale_when_the_log_server_of_a_deposed_primary_rejoins() {
+    let mut simulation = start_simulation(false);
+    let log_server = simulation.cluster.find_log_leader().unwrap();
+    let mut minority = vec![log_server, list_active_primaries(&mut simulation)[0]];
+    minority.extend(simulation.cluster.list_nodes(Role::Engine).chain(simulation.cluster.list_nodes(Role::Gateway)));
+    let majority: Vec<_> = (0..simulation.cluster.hosts.len()).filter(|node| !minority.contains(node)).collect();
+    partition_nodes(&mut simulation, &minority, &majority);
+    simulation.run_for(Duration::from_secs(6));
+    assert_eq!(list_active_primaries(&mut simulation).len(), 2);
+
+    // With a stalled disk, `log_server` hears from the new leader, but does not apply the new epoch.
+    simulation.cluster.hosts[log_server].is_disk_stalled = true;
+    simulation.cluster.network.heal_partitions();
+    partition_nodes(&mut simulation, &minority[1..], &majority);
+    for _ in 0..100 {
+        simulation.run_for(Duration::from_millis(50));
+        assert!(simulation.tabs[0].get_stale_cause().is_some(), "the deposed primary made the tab current");
+    }
+}
+
+#[test]
+fn report_no_staleness_while_the_primary_reaches_only_the_leader() {
+    let mut simulation = start_simulation(false);
+    let leader = simulation.cluster.find_log_leader().unwrap();
+    let followers: Vec<_> = simulation.cluster.list_nodes(Role::Log).filter(|node| *node != leader).collect();
+    let primaries = list_active_primaries(&mut simulation);
+    partition_nodes(&mut simulation, &primaries, &followers);
+    simulation.run_for(Duration::from_secs(6));
+    assert_eq!(list_active_primaries(&mut simulation), primaries);
+    assert!(simulation.tabs.iter().all(|tab| tab.statistics.stale_count == 0));
+}
+
 #[test]
 fn report_no_staleness_without_a_fault() {
     for is_generating in [false, true] {

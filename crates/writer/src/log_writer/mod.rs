@@ -33,11 +33,15 @@ use self::blockage::BlockageDetector;
 use self::leader_monitor::LeaderMonitor;
 pub use self::metrics::WriterMetrics;
 use self::reports::Reports;
-use self::servers::{Server, choose_leader};
+use self::servers::{Server, choose_leader, find_quorum_contact_time};
 use self::session::Session;
 
 /// How long a loaded replica may take to reach the head of its writer's epoch.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An epoch counts as current for this long after a heartbeat that reached a quorum. It equals the lease of a writer
+/// whose link has closed.
+const EPOCH_VALIDITY_PERIOD: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Debug)]
 pub struct WriterConfig {
@@ -246,6 +250,9 @@ impl LogWriter {
                 server.record_probe_response(environment.get_time());
                 server.reported_leader = leader_index;
                 server.disk_delay = disk_delay;
+                if let Some(time) = find_quorum_contact_time(&self.servers) {
+                    session.quorum_contacted_at = session.quorum_contacted_at.max(time);
+                }
             }
             WriterResponse::LeaderChanged { leader_index } => server.reported_leader = Some(leader_index),
             WriterResponse::NotLeader { leader_index } => {
@@ -477,6 +484,11 @@ impl LogWriter {
 
     pub fn get_committed_state(&self) -> &LogState {
         self.get_session().pipeline.get_committed_state()
+    }
+
+    /// Returns the latest time, up to `now`, at which no other writer is assumed to have had a newer epoch.
+    pub fn get_epoch_validity_time(&self, now: Instant) -> Instant {
+        now.min(self.get_session().quorum_contacted_at + EPOCH_VALIDITY_PERIOD)
     }
 
     /// Returns a position below which the log would refuse a fork. Its actual limit may be higher by one heartbeat.

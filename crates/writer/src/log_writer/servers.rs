@@ -20,6 +20,9 @@ const FIRST_RESPONSE_TIMEOUT: Duration = WRITER_LEASE.saturating_mul(5);
 /// A server's report of the leader is ignored once the server has been silent for this long.
 const LEADER_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
+/// A running leader without a quorum steps down within half of this time.
+const STEP_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(super) struct Server {
     address: Address,
     pub link: Option<LinkId>,
@@ -59,6 +62,9 @@ pub(super) struct Server {
 struct Leadership {
     id: u64,
     first_reported_at: Instant,
+    last_reported_at: Instant,
+    /// Since when the reports have been at most `WRITER_LEASE` apart.
+    uninterrupted_since: Instant,
 }
 
 /// A `StoreParts` request.
@@ -143,13 +149,23 @@ impl Server {
     pub fn record_leadership(&mut self, leadership_id: Option<u64>, now: Instant) {
         if self.leadership.map(|leadership| leadership.id) != leadership_id {
             self.has_led = leadership_id.is_none();
-            self.leadership = leadership_id.map(|id| Leadership { id, first_reported_at: now });
+            self.leadership = leadership_id.map(|id| Leadership {
+                id,
+                first_reported_at: now,
+                last_reported_at: now,
+                uninterrupted_since: now,
+            });
+        }
+        if let Some(leadership) = &mut self.leadership
+            && std::mem::replace(&mut leadership.last_reported_at, now) + WRITER_LEASE < now
+        {
+            leadership.uninterrupted_since = now;
         }
     }
 
     /// Returns the leadership of `leader`, if this server's process is known to have run after it began.
     pub fn find_witnessed_leadership(&self, leader: &Server) -> Option<u64> {
-        let Leadership { id, first_reported_at } = leader.leadership?;
+        let Leadership { id, first_reported_at, .. } = leader.leadership?;
         (self.answered_probe_time > Some(first_reported_at)).then_some(id)
     }
 
@@ -214,6 +230,19 @@ impl Server {
     fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
         self.unanswered_since.is_some_and(|since| now >= since + timeout)
     }
+}
+
+/// Returns the send time of the newest heartbeat that a majority of the voters has answered, or a leader with a quorum.
+/// After a pause, a deposed leader still reports its leadership, so its answers count only after `STEP_DOWN_TIMEOUT`.
+pub(super) fn find_quorum_contact_time(servers: &[Server]) -> Option<Instant> {
+    let voters = servers.iter().take(REPLICA_COUNT);
+    let mut probe_times: Vec<_> = voters.clone().map(|voter| voter.answered_probe_time).collect();
+    probe_times.sort_unstable();
+    let leader_times = voters.filter_map(|voter| {
+        let step_down_deadline = voter.leadership?.uninterrupted_since + STEP_DOWN_TIMEOUT;
+        voter.answered_probe_time.filter(|time| *time >= step_down_deadline)
+    });
+    leader_times.chain(probe_times[(probe_times.len() - 1) / 2]).max()
 }
 
 /// Returns the leader that most responsive voters report, since a deposed leader may still report itself, and so may

@@ -81,6 +81,8 @@ pub(super) struct Session {
     confirmation_awaited_since: Option<Instant>,
     /// The start of the current wait for a commit or a confirmation.
     pub waiting_since: Option<Instant>,
+    /// The latest result of `find_quorum_contact_time`, or the start of the epoch.
+    pub quorum_contacted_at: Instant,
 }
 
 impl Session {
@@ -105,6 +107,7 @@ impl Session {
             append_awaited_since: None,
             confirmation_awaited_since: None,
             waiting_since: None,
+            quorum_contacted_at: now,
         }
     }
 
