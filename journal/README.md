@@ -476,6 +476,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
+| N800 | fixed | [a deposed primary attested old rows](N800-deposed-primary-attests-old-rows.md) |
+| N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
+| N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |

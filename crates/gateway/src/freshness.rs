@@ -28,6 +28,10 @@ const CHECKPOINT_RETENTION: Duration = GUARD_AGE_MAX;
 const CALIBRATION_PERIOD: Duration = Duration::from_secs(1);
 const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
 
+/// After this long without an attestation, the offset is doubtful: the writer's clock may have stopped meanwhile.
+/// A shorter interval may be the start of a constant delay on the links, which must be reported.
+const RECALIBRATION_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The most that the interval between two attestations adds to `ClockSample::observed_duration`.
 const SAMPLE_INTERVAL_MAX: Duration = Duration::from_millis(500);
 
@@ -56,13 +60,23 @@ struct WriterClock {
     is_calibrating: bool,
     /// The sample at which the current `CALIBRATION_PERIOD` began.
     calibration_start: Option<ClockSample>,
+    /// The part of the current `CALIBRATION_PERIOD` that elapsed in earlier epochs.
+    inherited_duration: Duration,
 }
 
 impl WriterClock {
-    /// Returns a clock that assumes, until it is calibrated, that its epoch began at `started_at`.
-    fn from_epoch_start(started_at: Instant) -> Self {
+    /// Returns the next epoch's clock, which assumes, until it is calibrated, that the epoch began at `started_at`.
+    /// It continues an unfinished calibration, so that the gaps between short epochs do not accumulate as delay.
+    fn create_successor(&self, started_at: Instant) -> Self {
+        let calibration = self.calibration_start.zip(self.samples.back()).filter(|_| self.is_calibrating);
+        let inherited_duration =
+            calibration.map_or(Duration::ZERO, |(start, last)| self.compute_calibration_duration(start, *last));
         let sample = ClockSample { sent_at_ms: 0, upper_bound: started_at, observed_duration: Duration::ZERO };
-        Self { samples: [sample].into(), is_calibrating: true, calibration_start: None }
+        Self { samples: [sample].into(), is_calibrating: true, calibration_start: None, inherited_duration }
+    }
+
+    fn compute_calibration_duration(&self, start: ClockSample, end: ClockSample) -> Duration {
+        self.inherited_duration + (end.observed_duration - start.observed_duration)
     }
 
     /// Returns the local time of `sent_at_ms`, which is above that of every earlier call and not after `upper_bound`.
@@ -85,8 +99,8 @@ impl WriterClock {
     fn calibrate_offset(&mut self, sample: ClockSample) {
         let start = *self.calibration_start.get_or_insert(sample);
         if start.extrapolate_time(sample.sent_at_ms) > sample.upper_bound + DELAY_TOLERANCE {
-            self.calibration_start = Some(sample);
-        } else if sample.observed_duration >= start.observed_duration + CALIBRATION_PERIOD {
+            (self.calibration_start, self.inherited_duration) = (Some(sample), Duration::ZERO);
+        } else if self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD {
             self.samples.retain(|other| other.sent_at_ms > start.sent_at_ms);
             self.is_calibrating = false;
         }
@@ -121,10 +135,13 @@ impl Freshness {
                 if attestation.sent_at_ms <= newest.sent_at_ms {
                     return;
                 }
+                if now >= *received_at + RECALIBRATION_TIMEOUT {
+                    self.recalibrate_clock();
+                }
             } else if attestation.epoch > newest.epoch || now >= *received_at + STALENESS_THRESHOLD {
                 // The epoch can be a lower one after a restore of the log. Its first attestation may have been queued since
                 // the previous epoch ended.
-                self.clock = WriterClock::from_epoch_start(*sent_at);
+                self.clock = self.clock.create_successor(*sent_at);
             } else {
                 return;
             }
@@ -142,6 +159,7 @@ impl Freshness {
     /// Measures the offset of the writer's clock again. The previous offset applies meanwhile.
     pub fn recalibrate_clock(&mut self) {
         (self.clock.is_calibrating, self.clock.calibration_start) = (true, None);
+        self.clock.inherited_duration = Duration::ZERO;
     }
 
     fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
@@ -232,6 +250,11 @@ mod tests {
             let arrivals = [(5, 90_000, 0, 0), (epoch, 100, 0, 4000), (epoch, 600, 0, 4500), (epoch, 1100, 0, 5000)];
             assert_eq!(compute_lags_ms(&arrivals), [0, 3900, 3900, 0]);
         }
+        // Epoch 6 precedes `STALENESS_THRESHOLD`, so only its number admits it. Epoch 1 follows a restore.
+        let create_epoch =
+            |epoch, start_ms| [0, 500, 1000].map(|offset_ms| (epoch, 100 + offset_ms, 0, start_ms + offset_ms));
+        let arrivals = [&[(5, 90_000, 0, 0)][..], &create_epoch(6, 1000), &create_epoch(1, 4000)].concat();
+        assert_eq!(compute_lags_ms(&arrivals), [0, 900, 900, 0, 1900, 1900, 0]);
     }
 
     #[test]
@@ -244,6 +267,30 @@ mod tests {
             assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(pause_ms)), expected);
             assert_eq!(compute_lags_ms(&arrivals), expected, "only the engines were paused");
         }
+    }
+
+    /// Returns the highest lag in 40 epochs of `attestation_count` attestations each, which arrive without delay.
+    fn compute_failover_lag_ms(attestation_count: u64) -> u128 {
+        let create_arrival = |index| (1 + index / attestation_count, index % attestation_count * 100, 0, index * 100);
+        let arrivals: Vec<_> = (0..40 * attestation_count).map(create_arrival).collect();
+        compute_lags_ms(&arrivals).into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn calibrate_the_clock_across_short_epochs() {
+        for attestation_count in 2..=12 {
+            let lag_ms = compute_failover_lag_ms(attestation_count);
+            assert!(lag_ms < LAG_THRESHOLD.as_millis(), "lag_ms {lag_ms} with attestation_count {attestation_count}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "N801: epochs with one attestation accumulate lag")]
+    fn calibrate_the_clock_across_epochs_with_one_attestation() {
+        assert!(
+            compute_failover_lag_ms(1) < LAG_THRESHOLD.as_millis(),
+            "N801: epochs with one attestation accumulate lag"
+        );
     }
 
     #[test]
@@ -263,6 +310,27 @@ mod tests {
     fn forget_a_step_of_the_writer_clock() {
         let after_step = (1..=121).map(|index| (1, index * 500, 0, 30_000 + index * 500));
         let arrivals: Vec<_> = [(1, 0, 0, 0)].into_iter().chain(after_step).collect();
-        assert_eq!(compute_lags_ms(&arrivals), [vec![0], vec![30_000; 120], vec![0]].concat());
+        assert_eq!(compute_lags_ms(&arrivals), [vec![0], vec![30_000; 2], vec![0; 119]].concat());
+    }
+
+    /// Returns the lags during 61 s in which attestations arrive twice per second, 3 s later than the first one predicts.
+    fn compute_lags_after_short_step_ms() -> Vec<u128> {
+        let after_step = (1..=121).map(|index| (1, index * 500, 0, 3000 + index * 500));
+        compute_lags_ms(&[(1, 0, 0, 0)].into_iter().chain(after_step).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn report_a_constant_delay_for_the_clock_window() {
+        assert_eq!(compute_lags_after_short_step_ms(), [vec![0], vec![3000; 120], vec![0]].concat());
+    }
+
+    #[test]
+    #[should_panic(expected = "N802: a short step of the writer's clock counts as delay")]
+    fn forget_a_short_step_of_the_writer_clock() {
+        assert_eq!(
+            compute_lags_after_short_step_ms()[20],
+            0,
+            "N802: a short step of the writer's clock counts as delay"
+        );
     }
 }
