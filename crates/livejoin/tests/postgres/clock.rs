@@ -71,3 +71,16 @@ fn keep_recent_rows_after_a_streamed_commit_without_an_origin_message() {
         "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 40000000)); INSERT INTO items VALUES (1)",
     );
 }
+
+#[test]
+fn keep_recent_rows_after_a_migration_between_commits_whose_origin_is_ahead() {
+    let database = Database::start(SCHEMA);
+    let query_sql = "SELECT id FROM items WHERE created_at > now() - interval '1 hour'";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let update_sql = "SELECT pg_replication_origin_xact_setup('0/1', now() + interval '2 hours');
+        UPDATE items SET team_id = 1; COMMIT;";
+    let migration_sql = "ALTER TABLE items ADD note text; INSERT INTO items VALUES (1); COMMIT;";
+    database.commit_with_origin("2 hours", &format!("{migration_sql} {}", update_sql.repeat(200)));
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    assert_eq!(Recorder::start(&cluster).get_rows(), [["1"]]);
+}

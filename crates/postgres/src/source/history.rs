@@ -300,6 +300,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N846: an old origin time excludes the anchor from its run")]
+    fn attribute_a_commit_with_an_old_origin_time_to_the_run_of_its_lsn() {
+        let mut history = History::default();
+        history.set_run(Some(create_commit(100, 10).get_unix_time_us()), 0);
+        history.set_run(Some(create_commit(200, 30).get_unix_time_us()), 150);
+        let is_current = history.is_commit_of_current_run(&create_commit(900, 20));
+        assert!(is_current, "N846: an old origin time excludes the anchor from its run");
+    }
+
+    #[test]
     fn end_a_proof_where_the_log_has_left_its_run() {
         let mut history = History::default();
         let commits = [create_commit(100, 10), create_commit(200, 20), create_commit(900, 30)];

@@ -23,6 +23,7 @@ use super::observations::{Observation, Observations};
 use super::origin_rows::OriginRows;
 use super::step_size::StepSize;
 use super::ticks::TickTimer;
+use super::ticks::get_clock_unix_time_us;
 use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof};
 use crate::error::{Reload, Result, SourceError};
 use crate::metrics::SourceMetrics;
@@ -564,7 +565,7 @@ impl Ingest<'_> {
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
-            self.deploy_tables(&commit);
+            self.deploy_tables(get_clock_unix_time_us(&commit, kind));
         }
         self.writer.add_commit(position);
         self.write_commit_time(&commit, kind);
@@ -581,7 +582,7 @@ impl Ingest<'_> {
     /// Switches to the complete copies, deploys the application if it has changed, and retires the replaced tables.
     ///
     /// The checkpoint before the deploy is valid with and without it: it describes the old and the new tables alike.
-    fn deploy_tables(&mut self, next_commit: &Commit) {
+    fn deploy_tables(&mut self, clock_unix_time_us: i64) {
         self.active.update_revisions();
         self.active.get_stream_mut().tables.switch_awaited_copies(self.replica);
         let is_postponed = self.is_target_awaiting_routings();
@@ -600,7 +601,7 @@ impl Ingest<'_> {
             let application = application.replace_schema(schema);
             let checkpoint_position = self.writer.add_commit(self.writer.get_version().position + 1).position;
             if application.reads_clock() {
-                self.replica.advance_clock(self.writer, next_commit.get_unix_time_us());
+                self.replica.advance_clock(self.writer, clock_unix_time_us);
             }
             self.active.get_snapshot_mut().deploy_position = checkpoint_position + 1;
             self.active.is_origin_changed = true;

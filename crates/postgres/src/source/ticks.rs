@@ -23,18 +23,24 @@ impl Commit {
     }
 }
 
+/// Returns the value of `now()` for `commit`. The time of a replication origin is limited to PostgreSQL's own.
+pub(super) fn get_clock_unix_time_us(commit: &Commit, kind: CommitKind) -> i64 {
+    if kind.may_have_origin {
+        commit.time_us.min(kind.send_time_us) + POSTGRES_EPOCH_UNIX_US
+    } else {
+        commit.get_unix_time_us()
+    }
+}
+
 impl Ingest<'_> {
     /// Gives the writer's newest commit the time of `commit`, if a query reads it.
     pub(super) fn write_commit_time(&mut self, commit: &Commit, kind: CommitKind) {
         if !self.replica.has_clock_readers() {
             return;
         }
-        if kind.may_have_origin {
-            // The origin's time can be ahead of PostgreSQL's or behind it, so it postpones no tick.
-            let unix_time_us = commit.time_us.min(kind.send_time_us) + POSTGRES_EPOCH_UNIX_US;
-            self.replica.advance_clock(self.writer, unix_time_us);
-        } else {
-            self.replica.advance_clock(self.writer, commit.get_unix_time_us());
+        self.replica.advance_clock(self.writer, get_clock_unix_time_us(commit, kind));
+        // An origin's time can be behind PostgreSQL's, so it postpones no tick.
+        if !kind.may_have_origin {
             self.active.tick_timer.0 = Some(self.environment.get_time());
         }
     }
