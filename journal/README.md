@@ -490,6 +490,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N824 | fixed | [the time of a replication origin confirms a lost commit](N824-origin-time-confirms-a-lost-commit.md) |
 | N825 | fixed | [a replicated commit sets `now()` to the clock of its origin](N825-origin-time-moves-now.md) |
 | N826 | **open** | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
+| N840 | **open** | [a rolling restart under fast overwrites stops commits](N840-ready-without-available-bytes.md) |
 | N845 | fixed | [a deploy set `now()` to the clock of a replication origin](N845-deploy-takes-the-origins-clock.md) |
 | N846 | **open** | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
 | N847 | **open** | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
