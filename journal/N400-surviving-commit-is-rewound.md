@@ -19,8 +19,15 @@ forks where it ends. The checkpoint names the run for which a pending reload has
 
 **Tests.** `confirm_a_restored_commit_without_a_slot`, `confirm_a_commit_between_two_restores_if_the_second_disk_has_it` and `keep_the_proof_of_an_interrupted_reload`.
 
-**Cost and limits.** For the cost, see [N414](N414-second-restore.md). Nothing is proven if the server has removed the WAL or refuses to send it, if the copy is
-more than 64 WAL files old, or if the only cause of the reload is the publication. Guessing would confirm a lost commit, which is
+**Cost and limits.** For the cost, see [N414](N414-second-restore.md). Nothing is proven if the server has removed the WAL or refuses to send it, or if the copy is
+more than 64 WAL files old. Guessing would confirm a lost commit, which is
 [A10](A10-lsn-of-another-server.md). A log that is restored to before a reload still counts that reload's versions as lost.
+
+**A reload for the publication alone** read no WAL, since the session had expected to resume. That session now ends, and the next one reads the proof:
+`confirm_a_commit_before_a_restart_if_only_the_publication_causes_a_reload`.
+
+**Given up** for the rest. Take two restored disks, one from before a commit and one from after it, and on both overwrite its rows, pass its LSN
+and transaction id, and remove the WAL. No query tells them apart, so `rewound` is the only answer that is safe for both. A proof would need a
+table in the database, or a replication origin, which needs a superuser. A restored log likewise has no record of what its lost timelines showed.
 
 **Expected failure** for what remains: `confirm_a_restored_commit_whose_wal_is_removed`.

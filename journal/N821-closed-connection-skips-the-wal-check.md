@@ -13,5 +13,5 @@ timeout, the source reloads.
 `report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_closed`. Without the fix they failed in 8 of 12 runs, since a
 marker after the disk copy hides the bug.
 
-**Cost.** Behind a proxy that always closes or ignores physical replication, most restarts of PostgreSQL cause a reload, and waits for
-earlier commits get `rewound` ([N400](N400-surviving-commit-is-rewound.md)).
+**Cost.** If a proxy starts to close or ignore physical replication, the next restart of PostgreSQL usually causes a reload, and waits for
+earlier commits get `rewound` ([N400](N400-surviving-commit-is-rewound.md)). One that always does so causes none: see N702.

@@ -10,11 +10,12 @@ was taken for that of the next.
 **Fix.** A commit with an `Origin` message is not sampled, and neither is a streamed one, which can lack that message. The
 source requests a marker, and samples that.
 
+That caused [N847](N847-streamed-commit-is-rewound.md), whose fix samples such commits with their run instead.
+
 **Rejected.** Ending the proof at such a commit would reload after a plain restart, if it is the anchor.
 
 **Tests.** `report_a_lost_commit_as_rewound_after_a_commit_whose_origin_is_ahead`, and for N700
 `confirm_a_commit_with_an_origin_after_a_switchover`.
 
-**Cost.** At least one marker per 16 MiB of WAL that has only replicated commits.
-
-**Limits.** Stored samples are not examined again. PostgreSQL sends no `Origin` message if it cannot find the origin's name.
+**Limits.** Stored samples are not examined again. PostgreSQL sends no `Origin` message if it cannot find the origin's name: see
+[N910](N910-origin-time-without-an-origin-message.md).

@@ -7,6 +7,9 @@
 **Cause.** A streamed commit is not sampled, and the marker after it was lost. So the newest sample was in a removed WAL file, as in
 [N400](N400-surviving-commit-is-rewound.md).
 
-**Fix.** None was attempted. A sample could store its run. The fix of N824 stays, because that bug confirmed a lost commit.
+**Fix.** A sample [stores its run](N846-anchor-with-an-old-origin-time.md), so streamed and replicated commits are sampled again. One from a backlog
+whose run is unknown proves only the WAL up to itself, which keeps N824 fixed.
 
-**Test.** It has no expected failure of its own. That of N400 shows the effect of a removed sample.
+**Test.** `confirm_a_streamed_commit_that_is_the_last_of_a_promoted_standby_after_a_checkpoint`.
+
+**Cost.** None. The markers that the fix of N824 requested are gone.

@@ -371,7 +371,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N412 | fixed | [rows are parsed with old types during the migration timeout](N412-old-types-during-migration.md) |
 | N413 | fixed | [a transaction widens a column and writes to it](N413-widen-and-write.md) |
 | N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
-| N400 | **partly fixed** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
+| N400 | **partly fixed**, the rest **given up** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
 | N500 | fixed | [an upgrade keeps the wrong values of a widened generated column](N500-upgrade-keeps-generated-values.md) |
 | N506 | fixed | [a restore during the upgrade confirms a lost commit](N506-restore-during-upgrade.md) |
 | N600 | fixed | [a stale generated value that contains `NaN` is not kept](N600-stale-value-with-nan.md) |
@@ -384,10 +384,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N666 | fixed | [physical WAL is converted as text](N666-converted-wal.md) |
 | N700 | fixed | [a commit with a replication origin disproves the history](N700-replicated-commit.md) |
 | N701 | fixed | [one unpublished table stops all queries after a failover](N701-unpublished-table-blocks-reload.md) |
-| N702 | **partly fixed** | [a restore loses a commit above the anchor, and it is confirmed](N702-lost-commit-above-the-anchor.md) |
+| N702 | fixed | [a restore loses a commit above the anchor, and it is confirmed](N702-lost-commit-above-the-anchor.md) |
 | N703 | fixed | [with a read-only role, an extension stops all queries](N703-read-only-role.md) |
 | N704 | fixed | [the repair of a migration resets the queries of another table](N704-repaired-migration.md) |
-| N705 | **open** | [a return to the original primary reports common commits as rewound](N705-return-to-the-original-primary.md) |
+| N705 | fixed | [a return to the original primary reports common commits as rewound](N705-return-to-the-original-primary.md) |
 | N706 | fixed | [after a large row was deleted, a deploy resets unchanged queries](N706-deleted-large-row.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
@@ -492,8 +492,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N826 | **open** | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
 | N840 | **open** | [a rolling restart under fast overwrites stops commits](N840-ready-without-available-bytes.md) |
 | N845 | fixed | [a deploy set `now()` to the clock of a replication origin](N845-deploy-takes-the-origins-clock.md) |
-| N846 | **open** | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
-| N847 | **open** | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
+| N846 | fixed | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
+| N847 | fixed | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
+| N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 
 ### Without a number
 

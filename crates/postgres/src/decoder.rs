@@ -28,7 +28,7 @@ pub(crate) const DATA_HEADER_BYTES: usize = 25;
 
 /// Identifies one commit record in one history of a database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Commit {
+pub struct Commit {
     pub start_lsn: u64,
     pub end_lsn: u64,
     /// Only compared for equality, so its wraparound is harmless.
@@ -85,7 +85,8 @@ pub(crate) struct CommitKind {
     /// Whether it changes a published table. PostgreSQL may omit a streamed commit from a replay if it does not.
     pub has_rows: bool,
     /// Whether `Commit::time_us` may be from the clock of a replication origin. A streamed transaction has an `Origin`
-    /// message only if its first change names the origin, which a logical message does not.
+    /// message only if its first change names the origin, which a logical message does not. No transaction has one if it
+    /// precedes the origin's name in the catalog, so a time after `send_time_us` counts too.
     pub may_have_origin: bool,
     /// When the server sent the commit, by its own clock.
     pub send_time_us: i64,
@@ -211,7 +212,8 @@ impl Decoder {
 
     fn handle_commit(&mut self, commit: Commit, is_streamed: bool) -> Result<Option<Event>> {
         let has_rows = self.oldest_writer_xids.remove(&commit.transaction_id).is_some();
-        let may_have_origin = self.replicated_xids.remove(&commit.transaction_id) || is_streamed;
+        let may_have_origin =
+            self.replicated_xids.remove(&commit.transaction_id) || is_streamed || commit.time_us > self.send_time_us;
         let kind = CommitKind { is_streamed, has_rows, may_have_origin, send_time_us: self.send_time_us };
         match self.proof.take() {
             Some(proof) if proof.anchor != commit => Err(proof.create_failure()),

@@ -84,3 +84,21 @@ fn keep_recent_rows_after_a_migration_between_commits_whose_origin_is_ahead() {
     wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
     assert_eq!(Recorder::start(&cluster).get_rows(), [["1"]]);
 }
+
+/// PostgreSQL sends no `Origin` message for the transaction that creates its own origin.
+#[test]
+fn keep_recent_rows_after_an_infinite_origin_time_without_an_origin_message() {
+    let database = Database::start(SCHEMA);
+    let query_sql = "SELECT id FROM items WHERE created_at > now() - interval '1 hour'";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    for (id, time) in [(1, "infinity"), (2, "-infinity"), (3, "tomorrow 23:00")] {
+        database.execute(&format!(
+            "INSERT INTO items VALUES ({id});
+            SELECT pg_replication_origin_create('{id}'), pg_replication_origin_session_setup('{id}'),
+                pg_replication_origin_xact_setup('0/1', '{time}')"
+        ));
+    }
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    assert_eq!(Recorder::start(&cluster).get_rows().len(), 3);
+    assert!(!cluster.read_file("up.log").contains("panicked"));
+}

@@ -1,21 +1,17 @@
 //! Open bugs of the PostgreSQL source. Each test asserts the correct behavior, and is expected to fail.
 
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use livejoin_runtime::ReservedPort;
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_application, create_command, send_signal, write_query};
 use crate::database::{Database, query_integer, query_text};
 use crate::restores::{
-    corrupt_physical_replication_command, create_disk_copy, insert_row, promote_standby,
-    query_commit_kept_without_slot, query_commit_lost_above_anchor, query_rows_after_commit, query_rows_at_version,
+    create_disk_copy, insert_row, promote_standby, query_commit_kept_without_slot, query_rows_after_commit,
 };
 use crate::script::Script;
 use crate::setup::run_check;
-use crate::url_target::start_forwarder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -72,37 +68,6 @@ fn confirm_a_restored_commit_whose_wal_is_removed() {
         "CHECKPOINT",
     ]);
     assert!(rows.is_some(), "N400: a commit whose WAL the restored database has removed is reported as rewound");
-}
-
-/// A marker of the source after the disk copy hides the bug, so the first attempt without one fails.
-#[test]
-#[should_panic(expected = "N702: without physical replication, a lost commit above the anchor is confirmed")]
-fn report_a_lost_commit_above_the_anchor_as_rewound_without_physical_replication() {
-    for _ in 0..20 {
-        let rows = query_commit_lost_above_anchor(corrupt_physical_replication_command);
-        assert_eq!(rows, None, "N702: without physical replication, a lost commit above the anchor is confirmed");
-    }
-}
-
-#[test]
-#[should_panic(expected = "N705: a return to the original primary reports a common commit as rewound")]
-fn confirm_a_common_commit_after_a_return_to_the_original_primary() {
-    let database = Database::start(SCHEMA);
-    let target = Arc::new(Mutex::new(database.port.get_address()));
-    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
-    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
-    let kept_version = cluster.wait_for_status(&insert_row(&database, 1, 0)).sync_version;
-    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
-    let port = ReservedPort::reserve(0).unwrap();
-    standby.resume_on_port(port.get_address().port());
-    standby.run_program("pg_ctl", &["promote"]);
-    let promoted = Database { server: standby, port };
-    for (primary, id) in [(&promoted, 2), (&database, 3)] {
-        cluster.kill_source(|| *target.lock().unwrap() = primary.port.get_address());
-        assert_eq!(query_rows_after_commit(&cluster, &insert_row(primary, id, 0)), Some(json!([[1], [id]])));
-    }
-    let rows = query_rows_at_version(&cluster, kept_version);
-    assert!(rows.is_some(), "N705: a return to the original primary reports a common commit as rewound");
 }
 
 #[test]

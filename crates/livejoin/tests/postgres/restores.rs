@@ -1,7 +1,7 @@
 //! Failovers and restores of the primary's disk while no source runs, and a restore of the log's disk.
 
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use livejoin_progress::Version;
@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, creat
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 use crate::snapshot_races::OpenTransaction;
-use crate::url_target::start_rewriting_forwarder;
+use crate::url_target::{start_forwarder, start_rewriting_forwarder};
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -58,7 +58,7 @@ pub fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Op
 }
 
 /// Returns `None` for `rewound`.
-pub fn query_rows_at_version(cluster: &Cluster, minimum_version: Option<Version>) -> Option<Value> {
+fn query_rows_at_version(cluster: &Cluster, minimum_version: Option<Version>) -> Option<Value> {
     let body = json!({"query": "result", "minimum_version": minimum_version});
     cluster.wait_for("the query is answered", || {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
@@ -118,7 +118,7 @@ fn reload_if_physical_replication_gets_no_response() {
     assert_eq!(query_commit_lost_before_failover(|_| {}, block_command), None);
 }
 
-pub fn corrupt_physical_replication_command(bytes: &mut [u8]) {
+fn corrupt_physical_replication_command(bytes: &mut [u8]) {
     if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
         bytes[index] = b'X';
     }
@@ -312,17 +312,35 @@ fn create_disk_snapshot(database: &Database) -> TestPostgres {
     copy
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum FaultStart {
+    FirstSession,
+    Restore,
+}
+
 /// Restores a disk that has the anchor, and returns `query_rows_after_commit` for a later commit of an unpublished table.
-pub fn query_commit_lost_above_anchor(rewrite_bytes: fn(&mut [u8])) -> Option<Value> {
+/// `commit_anchor` inserts row 1, and `rewrite_bytes` applies from `fault_start` on.
+fn query_commit_lost_above_anchor(
+    commit_anchor: fn(&Database),
+    rewrite_bytes: fn(&mut [u8]),
+    fault_start: FaultStart,
+) -> Option<Value> {
     let mut database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
-    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
-    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    let faulty_address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let first_address = if fault_start == FaultStart::Restore { database.port.get_address() } else { faulty_address };
+    let target = Arc::new(Mutex::new(first_address));
+    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
+    let mut cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    commit_anchor(&database);
+    // A wait of `/v1/status` would request a marker, which replaces the anchor.
+    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
     let copy = create_disk_snapshot(&database);
     database.execute("INSERT INTO notes VALUES (1)");
     let lost_parameters = query_status_parameters(&mut database.server.connect());
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
     assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
     cluster.restart(QUERY, || {
+        *target.lock().unwrap() = faulty_address;
         restore_disk(&mut database, copy);
         insert_row(&database, 2, 1 << 20);
     });
@@ -330,9 +348,28 @@ pub fn query_commit_lost_above_anchor(rewrite_bytes: fn(&mut [u8])) -> Option<Va
     query_rows_after_commit(&cluster, &lost_parameters)
 }
 
+fn commit_local_anchor(database: &Database) {
+    insert_row(database, 1, 0);
+}
+
 #[test]
 fn report_a_lost_commit_above_the_anchor_as_rewound() {
-    assert_eq!(query_commit_lost_above_anchor(|_| {}), None);
+    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, |_| {}, FaultStart::Restore), None);
+}
+
+#[test]
+fn report_a_lost_commit_above_an_anchor_with_an_old_origin_time_as_rewound() {
+    let commit_anchor = |database: &Database| database.commit_with_origin("-1 hour", "INSERT INTO items VALUES (1, 1)");
+    assert_eq!(query_commit_lost_above_anchor(commit_anchor, |_| {}, FaultStart::Restore), None);
+}
+
+#[test]
+fn report_a_lost_commit_above_the_anchor_as_rewound_without_physical_replication() {
+    for fault_start in [FaultStart::FirstSession, FaultStart::Restore] {
+        let rows =
+            query_commit_lost_above_anchor(commit_local_anchor, corrupt_physical_replication_command, fault_start);
+        assert_eq!(rows, None);
+    }
 }
 
 /// Replaces the query message of a physical `START_REPLICATION` with a Terminate message. Returns whether it did.
@@ -346,18 +383,20 @@ fn close_physical_replication_connection(bytes: &mut [u8]) -> bool {
 
 #[test]
 fn report_a_lost_commit_above_the_anchor_as_rewound_if_one_connection_is_closed() {
-    static WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+    static CLOSED_COUNT: AtomicU32 = AtomicU32::new(0);
+    // The session's probe precedes the first connection that reads the WAL.
     let rewrite_bytes = |bytes: &mut [u8]| {
-        if !WAS_CLOSED.load(Ordering::SeqCst) && close_physical_replication_connection(bytes) {
-            WAS_CLOSED.store(true, Ordering::SeqCst);
+        if CLOSED_COUNT.load(Ordering::SeqCst) < 2 && close_physical_replication_connection(bytes) {
+            CLOSED_COUNT.fetch_add(1, Ordering::SeqCst);
         }
     };
-    assert_eq!(query_commit_lost_above_anchor(rewrite_bytes), None);
+    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, FaultStart::Restore), None);
 }
 
 #[test]
 fn report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_closed() {
-    assert_eq!(query_commit_lost_above_anchor(|bytes| _ = close_physical_replication_connection(bytes)), None);
+    let rewrite_bytes = |bytes: &mut [u8]| _ = close_physical_replication_connection(bytes);
+    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, FaultStart::Restore), None);
 }
 
 #[test]
@@ -396,9 +435,88 @@ fn confirm_a_commit_with_an_origin_after_a_switchover() {
 }
 
 #[test]
+fn confirm_a_streamed_commit_that_is_the_last_of_a_promoted_standby_after_a_checkpoint() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let (mut kept_parameters, mut standby) = (String::new(), None);
+    cluster.kill_source(|| {
+        database.execute(
+            "SELECT pg_switch_wal(), pg_logical_emit_message(true, 'test', repeat(' ', 40000000));
+            INSERT INTO items VALUES (1, 1)",
+        );
+        kept_parameters = query_status_parameters(&mut database.server.connect());
+        standby = Some(create_disk_snapshot(&database));
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 2, 0)), Some(json!([[1], [2]])));
+    cluster.restart(QUERY, || {
+        let standby = standby.unwrap();
+        std::fs::remove_dir_all(standby.get_data_directory().join("pg_replslot/livejoin")).unwrap();
+        standby.append_settings(&[("wal_keep_size", "0")]);
+        promote_standby(&mut database, standby);
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+}
+
+#[test]
+fn confirm_a_common_commit_after_a_return_to_the_original_primary() {
+    for restarts_original in [false, true] {
+        let database = Database::start(SCHEMA);
+        let target = Arc::new(Mutex::new(database.port.get_address()));
+        let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
+        let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+        let get_version = |primary, id| cluster.wait_for_status(&insert_row(primary, id, 0)).sync_version;
+        let kept_version = get_version(&database, 1);
+        let mut standby = create_disk_snapshot(&database);
+        let port = ReservedPort::reserve(0).unwrap();
+        standby.write_file("standby.signal", b"");
+        standby.resume_on_port(port.get_address().port());
+        standby.run_program("pg_ctl", &["promote"]);
+        let promoted = Database { server: standby, port };
+        get_version(&database, 2);
+        cluster.kill_source(|| *target.lock().unwrap() = promoted.port.get_address());
+        let lost_version = get_version(&promoted, 3);
+        assert_eq!(query_rows_at_version(&cluster, lost_version), Some(json!([[1], [3]])));
+        insert_row(&database, 4, 4 << 20);
+        if restarts_original {
+            database.server.stop("fast");
+            database.server.resume();
+        }
+        cluster.kill_source(|| *target.lock().unwrap() = database.port.get_address());
+        let expected_rows = Some(json!([[1], [2], [4], [5]]));
+        assert_eq!(query_rows_at_version(&cluster, get_version(&database, 5)), expected_rows);
+        assert_eq!(query_rows_at_version(&cluster, kept_version), expected_rows);
+        assert_eq!(query_rows_at_version(&cluster, lost_version), None);
+    }
+}
+
+#[test]
+fn confirm_a_commit_before_a_restart_if_only_the_publication_causes_a_reload() {
+    let database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let kept_parameters = insert_row(&database, 1, 0);
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    cluster.restart(QUERY, || {
+        database.server.stop("fast");
+        database.server.resume();
+        database.execute("DROP PUBLICATION livejoin");
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+}
+
+#[test]
 fn confirm_a_commit_above_the_anchor_after_a_restart_without_a_reload() {
+    check_restart_without_reload(|_| {});
+}
+
+#[test]
+fn continue_after_a_restart_without_physical_replication() {
+    check_restart_without_reload(corrupt_physical_replication_command);
+}
+
+fn check_restart_without_reload(rewrite_bytes: fn(&mut [u8])) {
     let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
-    let cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
     for shutdown_mode in ["fast", "immediate"] {
         database.execute("INSERT INTO notes SELECT generate_series(1, 1000)");
         let parameters = query_status_parameters(&mut database.server.connect());

@@ -38,7 +38,7 @@ use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables};
-use crate::source::{CompiledSources, Source};
+use crate::source::{CompiledSources, Source, StreamServer};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -79,6 +79,10 @@ struct Retry {
     reload: Option<Reload>,
     /// The run of the last session's server.
     server_start_us: i64,
+    /// Whether that run has accepted physical replication.
+    is_wal_readable: bool,
+    /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
+    is_proof_postponed: bool,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
     /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
@@ -124,6 +128,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
         // The slot of the former run shows nothing about this one.
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
+        retry.is_wal_readable = false;
     }
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let (mut replication, wal_proof) = tokio::select! {
@@ -142,7 +147,8 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
 }
 
 /// Returns a replication connection to `target`. Before a reload, it first reads the proof while the session has no
-/// other WAL sender, since the server may have only one free. Sets `retry.reload` if a new run lacks WAL above the anchor.
+/// other WAL sender, since the server may have only one free. Sets `retry.reload` if a new run may lack WAL above the
+/// anchor.
 async fn open_replication(
     link: &SourceLink,
     url: &PostgresUrl,
@@ -154,6 +160,11 @@ async fn open_replication(
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
+    if !retry.is_wal_readable {
+        retry.is_wal_readable = wal_proof::probe_physical_replication(replication, server.timeline, flush_lsn).await;
+        replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
+    }
+    retry.is_proof_postponed = false;
     let (followed_server, resume_point) =
         link.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
     let Some(old) = followed_server.map(|it| it.identity).filter(|old| old.system_id == server.system_id) else {
@@ -161,6 +172,7 @@ async fn open_replication(
     };
     let switch_lsn = continuity::read_switch_lsn(&mut replication, old.timeline, server.timeline).await?;
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: None };
+    let anchor = resume_point.as_ref().map(|point| point.anchor);
     let can_resume = continuity::check_continuity(&upstream, followed_server, resume_point).is_ok();
     let (timeline, end_lsn) = switch_lsn.map_or((server.timeline, flush_lsn), |lsn| (old.timeline, lsn));
     let server_start_us = target.server_start_us;
@@ -169,23 +181,28 @@ async fn open_replication(
         .await?;
     // An upgrade reloads if the queries have changed, which only their compilation shows.
     let is_resumable = can_resume && retry.reload.is_none() && is_run_known;
-    let head_lsn = followed_server.map_or(0, |it| it.head_lsn);
-    let anchor = link.call(|ingest| ingest.get_anchor_of_current_run()).await?;
+    let head_lsn = wal_proof::get_wal_end_lsn(followed_server.map_or(0, |it| it.head_lsn));
     let lagging_anchor = anchor.filter(|anchor| is_resumable && anchor.end_lsn < head_lsn);
     if commits.is_empty() || is_resumable && lagging_anchor.is_none() {
+        retry.is_proof_postponed = !commits.is_empty();
         return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
     }
     drop(replication);
     if let Some(anchor) = lagging_anchor {
-        retry.reload = wal_proof::find_loss_above_anchor(url, target, timeline, anchor, head_lsn).await?;
+        retry.reload = if link.call(move |ingest| ingest.is_commit_of_current_run(&anchor)).await? {
+            wal_proof::find_loss_above_anchor(url, target, timeline, anchor, head_lsn).await?
+        } else {
+            Some(Reload::new("the server has restarted again before the log had a commit of its previous run"))
+        };
         if retry.reload.is_none() {
+            retry.is_proof_postponed = true;
             return Ok((wal_proof::wait_for_wal_sender(url, target, application_name).await?, WalProof::default()));
         }
     }
-    let proven_lsn = wal_proof::read_proven_lsn(url, target, timeline, &commits, end_lsn).await?;
+    let (proven_lsn, last_commit) = wal_proof::read_proven_lsn(url, target, timeline, &commits, end_lsn).await?;
     let replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
     let is_same_run = switch_lsn.is_none() && proven_lsn == flush_lsn;
-    Ok((replication, WalProof { switch_lsn, proven_lsn, is_same_run }))
+    Ok((replication, WalProof { switch_lsn, proven_lsn, last_commit, is_same_run }))
 }
 
 /// Reloads if it must, and follows the stream.
@@ -217,6 +234,8 @@ async fn replicate_tables(
             guard.prepare_statement(&mut session.control).await?;
             (compiled, guard, Some(proof))
         }
+        // The next session reads the proof, and then reloads.
+        Err(reload) if retry.is_proof_postponed => return Err(reload.into()),
         Err(mut reload) => {
             reload.surviving_lsn =
                 reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
@@ -246,6 +265,7 @@ async fn replicate_tables(
     let mut watcher = CatalogWatcher::new(guard, &compiled, target);
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
+    let server = StreamServer { identity: server, flush_lsn, is_wal_readable: retry.is_wal_readable };
     link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
     let backfills = Backfills { link, config, target, stream_lock: &stream_lock };

@@ -17,7 +17,7 @@ use crate::session::TableStates;
 use crate::session::continuity::{Upstream, check_continuity};
 use crate::session::wal_proof::{CommitSearch, WalProof};
 use crate::setup::SlotName;
-use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources};
+use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, StreamServer};
 use crate::tables::CatalogCheck;
 
 #[derive(Default)]
@@ -180,9 +180,12 @@ impl Step<'_, '_> {
         let end_lsn = switch_lsn.unwrap_or(state.flush_lsn);
         let mut search = CommitSearch::new(end_lsn);
         let mut commits = self.ingest.list_commits_to_prove(state.server_start_us, end_lsn).into_iter();
-        let proven_lsn =
-            commits.find_map(|it| search.add_result(it, self.connection.find_run_end(it.end_lsn, it.time_us)));
-        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0), is_same_run: false }
+        let proof = commits.find_map(|it| {
+            let run_end_lsn = self.connection.find_run_end(it.commit.end_lsn, it.commit.time_us);
+            Some((search.add_result(it, run_end_lsn)?, self.connection.find_last_commit(run_end_lsn.min(end_lsn))))
+        });
+        let (proven_lsn, last_commit) = proof.unzip();
+        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0), last_commit, is_same_run: false }
     }
 
     fn prepare_reload(&mut self, step: ReloadStep, sources: Sources, has_slot: bool) -> Result<Phase> {
@@ -245,7 +248,9 @@ impl Step<'_, '_> {
         if let Some(point) = self.ingest.get_resume_point() {
             self.connection.report_event(SessionEvent::StreamStarted { head, lsn_offset: point.snapshot.lsn_offset });
         }
-        self.ingest.start_stream(sources, self.get_server(), proof);
+        let flush_lsn = self.connection.get_server_state().flush_lsn;
+        let server = StreamServer { identity: self.get_server(), flush_lsn, is_wal_readable: true };
+        self.ingest.start_stream(sources, server, proof);
         if !self.connection.start_replication(start_lsn) {
             return Err(create_error("the slot is missing or in use"));
         }

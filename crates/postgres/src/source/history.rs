@@ -36,9 +36,52 @@ pub(super) struct History {
     losses: Vec<Loss>,
     /// Recent commits by which `session::wal_proof` recognizes the log's history, the oldest first.
     #[serde(default)]
-    pub sampled_commits: VecDeque<Commit>,
+    pub sampled_commits: VecDeque<SampledCommit>,
     /// Set from the start of a reload to its end.
     pub reload: Option<PendingReload>,
+}
+
+/// A commit of the log's history.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SampledCommit {
+    #[serde(flatten)]
+    pub commit: Commit,
+    #[serde(default)]
+    run: CommitRun,
+    /// No later commit of the log's history ends at or below this LSN. 0 if that is not known.
+    #[serde(default)]
+    covered_lsn: u64,
+}
+
+/// The run that wrote a commit.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+enum CommitRun {
+    /// The last run that had started at the commit's time, which must be from the server's own clock.
+    #[default]
+    AtCommitTime,
+    /// With the run's `server_start_us`.
+    Known(i64),
+    Unknown,
+}
+
+impl SampledCommit {
+    pub fn new(commit: Commit) -> Self {
+        Self { commit, run: CommitRun::Unknown, covered_lsn: 0 }
+    }
+
+    /// Returns the LSN up to which a server that has this commit has every commit of the log's history.
+    pub fn get_covered_lsn(&self) -> u64 {
+        self.covered_lsn.max(self.commit.end_lsn)
+    }
+
+    /// Returns whether the run `server_start_us` wrote the commit, provided that no later run did.
+    fn is_of_run(&self, server_start_us: i64) -> bool {
+        match self.run {
+            CommitRun::AtCommitTime => server_start_us <= self.commit.get_unix_time_us(),
+            CommitRun::Known(time) => server_start_us == time,
+            CommitRun::Unknown => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,25 +136,49 @@ impl PendingReload {
 }
 
 impl History {
-    /// Returns whether `commit` is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss.
-    pub fn is_sample_due(&self, commit: &Commit) -> bool {
+    /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss, and returns whether it
+    /// did. The current run has written the WAL from `run_lsn` on.
+    pub fn sample_commit(&mut self, commit: Commit, may_have_origin: bool, run_lsn: u64) -> bool {
+        let is_current = commit.start_lsn >= run_lsn || self.is_commit_of_current_run(&commit);
+        let run = match self.server_start_us {
+            Some(server_start_us) if is_current => CommitRun::Known(server_start_us),
+            _ if may_have_origin => CommitRun::Unknown,
+            _ => CommitRun::AtCommitTime,
+        };
+        let sample = SampledCommit { run, ..SampledCommit::new(commit) };
         let get_group =
-            |commit: &Commit| (commit.start_lsn / SAMPLE_INTERVAL_BYTES, self.is_commit_of_current_run(commit));
-        // A promoted standby has started before the last commits of the former primary.
-        let lost_lsn = self.losses.last().map_or(0, |loss| loss.surviving_lsn);
-        self.sampled_commits.back().is_none_or(|last| last.end_lsn <= lost_lsn || get_group(last) != get_group(commit))
+            |it: &SampledCommit| (it.commit.start_lsn / SAMPLE_INTERVAL_BYTES, self.is_sample_of_current_run(it));
+        let last = self.sampled_commits.back().filter(|last| last.commit.end_lsn > self.get_last_loss_lsn());
+        let is_due = last.is_none_or(|last| get_group(last) != get_group(&sample));
+        if is_due {
+            self.insert_sample(self.sampled_commits.len(), sample);
+        }
+        is_due
     }
 
-    /// Keeps `commit` if `is_sample_due`, and returns whether it did. Its time must be from the server's own clock.
-    pub fn sample_commit(&mut self, commit: Commit) -> bool {
-        if !self.is_sample_due(&commit) {
-            return false;
-        }
-        if self.sampled_commits.len() == SAMPLED_COMMIT_COUNT_MAX {
+    fn insert_sample(&mut self, index: usize, sample: SampledCommit) {
+        self.sampled_commits.insert(index, sample);
+        if self.sampled_commits.len() > SAMPLED_COMMIT_COUNT_MAX {
             self.sampled_commits.pop_front();
         }
-        self.sampled_commits.push_back(commit);
-        true
+    }
+
+    /// Keeps `commit`, which is the last one of the log's history that ends at or below `covered_lsn`.
+    fn sample_last_common_commit(&mut self, commit: Commit, covered_lsn: u64) {
+        let index = self.sampled_commits.partition_point(|it| it.commit.end_lsn < commit.end_lsn);
+        match self.sampled_commits.get_mut(index).filter(|it| it.commit.end_lsn == commit.end_lsn) {
+            Some(sample) => sample.covered_lsn = covered_lsn,
+            None => self.insert_sample(index, SampledCommit { covered_lsn, ..SampledCommit::new(commit) }),
+        }
+    }
+
+    /// Returns the newest sample that ends at or below `lsn`.
+    fn find_sample(&self, lsn: u64) -> Option<&SampledCommit> {
+        self.sampled_commits.iter().rfind(|it| it.commit.end_lsn <= lsn)
+    }
+
+    fn get_last_loss_lsn(&self) -> u64 {
+        self.losses.last().map_or(0, |loss| loss.surviving_lsn)
     }
 
     /// Continues with the run `server_start_us`, which has the commits of the previous one up to `surviving_lsn`.
@@ -125,9 +192,15 @@ impl History {
         }
     }
 
-    /// Returns whether the run that the log follows had started at the time of `commit`.
+    /// Returns whether the run that the log follows is known to have written `commit`, since it wrote a sample at or below it.
     pub fn is_commit_of_current_run(&self, commit: &Commit) -> bool {
-        self.server_start_us <= Some(commit.get_unix_time_us())
+        // A promoted standby has started before the last commits of the former primary.
+        let sample = self.find_sample(commit.end_lsn).filter(|it| it.commit.end_lsn > self.get_last_loss_lsn());
+        sample.is_some_and(|sample| self.is_sample_of_current_run(sample))
+    }
+
+    fn is_sample_of_current_run(&self, sample: &SampledCommit) -> bool {
+        self.server_start_us.is_none_or(|server_start_us| sample.is_of_run(server_start_us))
     }
 
     pub fn is_run_known(&self) -> bool {
@@ -140,12 +213,9 @@ impl History {
         server_start_us.is_some() && self.reload.is_some_and(|it| it.compared_server_start_us == server_start_us)
     }
 
-    /// Returns whether the WAL of the run `server_start_us` is worth reading for a reload. A run that the log has followed
-    /// can only have gone back with a restored memory image, which leaves no record in the WAL.
+    /// Returns whether the WAL of the run `server_start_us` is worth reading for a reload.
     pub fn needs_wal_proof(&self, server_start_us: i64) -> bool {
-        self.server_start_us != Some(server_start_us)
-            && self.earlier_runs.iter().all(|run| run.server_start_us != server_start_us)
-            && !self.is_compared(Some(server_start_us))
+        self.server_start_us != Some(server_start_us) && !self.is_compared(Some(server_start_us))
     }
 
     /// Records which commits of the log the run `server_start_us` provably has. `estimated_lsn` is `Reload::surviving_lsn`.
@@ -165,7 +235,14 @@ impl History {
             // A slot above an earlier loss may have been restored together with the WAL that was lost.
             slot_lsn => self.losses.iter().map(|loss| loss.surviving_lsn).fold(slot_lsn, u64::min),
         };
-        let proven_lsn = self.limit_proven_lsn(proof.proven_lsn);
+        let mut proven_lsn = self.limit_proven_lsn(proof.proven_lsn);
+        // A run that the log has left may have gone back with a restored memory image, which leaves no record in the WAL.
+        if self.earlier_runs.iter().any(|run| Some(run.server_start_us) == server_start_us) {
+            proven_lsn = proven_lsn.min(self.find_sample(proven_lsn).map_or(0, SampledCommit::get_covered_lsn));
+        }
+        if let Some(commit) = proof.last_commit.filter(|commit| commit.end_lsn <= proven_lsn) {
+            self.sample_last_common_commit(commit, proven_lsn);
+        }
         if let Some(reload) = &mut self.reload {
             reload.surviving_lsn = reload.surviving_lsn.min(trusted_lsn.max(proven_lsn));
             reload.compared_server_start_us = server_start_us;
@@ -185,7 +262,7 @@ impl History {
             return None;
         }
         self.earlier_runs.iter_mut().for_each(|run| run.surviving_lsn = run.surviving_lsn.min(surviving_lsn));
-        self.sampled_commits.retain(|commit| commit.end_lsn <= surviving_lsn);
+        self.sampled_commits.retain(|it| it.commit.end_lsn <= surviving_lsn);
         let head_lsn = reload.server.head_lsn;
         self.losses.push(Loss { surviving_lsn, head_lsn, snapshot_lsn, snapshot_unix_time_us: unix_time_us });
         // Below the replaced snapshot, the offset is not known, and is at least 0.
@@ -196,21 +273,21 @@ impl History {
     /// Returns the LSN up to which WAL that was read up to `proven_lsn` is the log's. Unless it has a commit from after a
     /// loss, it may be the WAL that was lost.
     fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
-        let commit = self.sampled_commits.iter().rfind(|commit| commit.end_lsn <= proven_lsn);
-        let proven_lsn = commit.map_or(proven_lsn, |commit| proven_lsn.min(self.find_followed_lsn(commit)));
-        let commit_lsn = commit.map(|commit| commit.end_lsn);
+        let sample = self.find_sample(proven_lsn);
+        let proven_lsn = sample.map_or(proven_lsn, |sample| proven_lsn.min(self.find_followed_lsn(sample)));
+        let commit_lsn = sample.map(|sample| sample.commit.end_lsn);
         let later_losses = self.losses.iter().rev().take_while(|loss| commit_lsn <= Some(loss.surviving_lsn));
         later_losses.map(|loss| loss.surviving_lsn).fold(proven_lsn, u64::min)
     }
 
-    /// Returns the LSN up to which the log has followed the run that wrote `commit`. The stream may have continued with
+    /// Returns the LSN up to which the log has followed the run that wrote `sample`. The stream may have continued with
     /// commits of a run to which no session was connected.
-    fn find_followed_lsn(&self, commit: &Commit) -> u64 {
-        if self.is_commit_of_current_run(commit) {
+    fn find_followed_lsn(&self, sample: &SampledCommit) -> u64 {
+        if self.is_sample_of_current_run(sample) {
             return u64::MAX;
         }
-        let run = self.earlier_runs.iter().rfind(|run| run.server_start_us <= commit.get_unix_time_us());
-        run.map_or(0, |run| run.surviving_lsn).max(commit.end_lsn)
+        let run = self.earlier_runs.iter().rfind(|run| sample.is_of_run(run.server_start_us));
+        run.map_or(0, |run| run.surviving_lsn).max(sample.get_covered_lsn())
     }
 
     /// `server_start_us` must not be the current run.
@@ -299,14 +376,50 @@ mod tests {
         Commit { start_lsn: end_lsn - 40, end_lsn, transaction_id: 7, time_us }
     }
 
+    fn create_proof(switch_lsn: Option<u64>, proven_lsn: u64) -> WalProof {
+        WalProof { switch_lsn, proven_lsn, ..WalProof::default() }
+    }
+
     #[test]
-    #[should_panic(expected = "N846: an old origin time excludes the anchor from its run")]
     fn attribute_a_commit_with_an_old_origin_time_to_the_run_of_its_lsn() {
         let mut history = History::default();
         history.set_run(Some(create_commit(100, 10).get_unix_time_us()), 0);
         history.set_run(Some(create_commit(200, 30).get_unix_time_us()), 150);
-        let is_current = history.is_commit_of_current_run(&create_commit(900, 20));
-        assert!(is_current, "N846: an old origin time excludes the anchor from its run");
+        // The first commit precedes the run despite its time, and the last one is in the backlog of a later session.
+        for (commit, run_lsn, is_current) in [
+            (create_commit(300, 40), 800, false),
+            (create_commit(900, 20), 800, true),
+            (create_commit(1000, 20), 2000, true),
+        ] {
+            history.sample_commit(commit, true, run_lsn);
+            assert_eq!(history.is_commit_of_current_run(&commit), is_current, "{commit:?}");
+        }
+        assert_eq!([500, 1500].map(|lsn| history.limit_proven_lsn(lsn)), [300, 1500]);
+    }
+
+    #[test]
+    fn attribute_a_stored_sample_without_a_run_by_its_time() {
+        let json = r#"{"server_start_us":1,"earlier_runs":[],"losses":[],"reload":null,
+            "sampled_commits":[{"start_lsn":60,"end_lsn":100,"transaction_id":7,"time_us":10}]}"#;
+        let history: History = serde_json::from_str(json).unwrap();
+        assert!(history.is_commit_of_current_run(&create_commit(200, 20)));
+    }
+
+    #[test]
+    fn prove_only_the_found_commits_of_a_run_that_the_log_has_left() {
+        // In the second case, a memory image of run 1 lacks the commit at 400, and has other WAL up to 900.
+        for (proven_lsn, expected_position) in [(900, 500), (350, 100)] {
+            let mut history = History::default();
+            history.set_run(Some(1), 0);
+            history.sample_commit(create_commit(100, 10), false, 0);
+            history.reload = Some(create_pending_reload());
+            let proof = WalProof { last_commit: Some(create_commit(400, 20)), ..create_proof(Some(500), 500) };
+            history.compare_run(Some(2), 500, proof);
+            history.finish_reload(Some(2), 1000, 0);
+            history.reload = Some(create_pending_reload());
+            history.compare_run(Some(1), 0, create_proof(None, proven_lsn));
+            assert_eq!(history.finish_reload(Some(1), 1100, 0), Some(expected_position));
+        }
     }
 
     #[test]
@@ -314,10 +427,10 @@ mod tests {
         let mut history = History::default();
         let commits = [create_commit(100, 10), create_commit(200, 20), create_commit(900, 30)];
         history.set_run(Some(commits[0].get_unix_time_us()), 0);
-        history.sample_commit(commits[0]);
+        history.sample_commit(commits[0], false, u64::MAX);
         // The second commit is from a run between the two that the log has followed.
         history.set_run(Some(commits[2].get_unix_time_us()), 150);
-        commits[1..].iter().for_each(|&commit| _ = history.sample_commit(commit));
+        commits[1..].iter().for_each(|&commit| _ = history.sample_commit(commit, false, u64::MAX));
         assert_eq!([500, 950].map(|lsn| history.limit_proven_lsn(lsn)), [150, 950]);
     }
 
@@ -325,11 +438,11 @@ mod tests {
     fn prove_the_commits_of_a_standby_that_started_before_the_last_sample() {
         let mut history = History::default();
         history.set_run(Some(1), 0);
-        history.sample_commit(create_commit(100, 10));
+        history.sample_commit(create_commit(100, 10), false, u64::MAX);
         history.reload = Some(create_pending_reload());
-        history.compare_run(Some(2), 500, WalProof { switch_lsn: Some(500), proven_lsn: 500, is_same_run: false });
+        history.compare_run(Some(2), 500, create_proof(Some(500), 500));
         history.finish_reload(Some(2), 600, 0);
-        history.sample_commit(create_commit(700, 20));
+        history.sample_commit(create_commit(700, 20), false, u64::MAX);
         assert_eq!(history.limit_proven_lsn(800), 800);
     }
 
@@ -339,7 +452,7 @@ mod tests {
             [(0, false, Some(0)), (300, false, Some(300)), (600, true, None)]
         {
             let mut history = History { reload: Some(create_pending_reload()), ..History::default() };
-            history.compare_run(Some(1), u64::MAX, WalProof { switch_lsn: None, proven_lsn, is_same_run });
+            history.compare_run(Some(1), u64::MAX, WalProof { is_same_run, ..create_proof(None, proven_lsn) });
             assert_eq!(history.finish_reload(Some(1), 700, 0), expected_position);
         }
     }
@@ -351,7 +464,7 @@ mod tests {
         // Run 2 is a restore to LSN 100, and run 3 the promoted standby of run 1.
         for (run, proven_lsn, snapshot_lsn) in [(2, 100, 200), (3, 500, 600)] {
             history.reload = Some(create_pending_reload());
-            let proof = WalProof { switch_lsn: Some(proven_lsn), proven_lsn, is_same_run: false };
+            let proof = create_proof(Some(proven_lsn), proven_lsn);
             history.compare_run(Some(run), proven_lsn, proof);
             history.finish_reload(Some(run), snapshot_lsn, 0);
         }

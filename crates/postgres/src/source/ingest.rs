@@ -83,6 +83,7 @@ pub(super) struct Active {
 pub(super) struct Stream {
     decoder: Decoder,
     pub tables: Tables,
+    server: StreamServer,
     /// Set until the first commit, which proves that the server has the log's history.
     pending_server: Option<ServerIdentity>,
     /// The anchors that are not yet durable, as positions and start LSNs. At most one per batch.
@@ -92,6 +93,16 @@ pub(super) struct Stream {
     observations: Observations,
     /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
     suspended_batch: Option<Batch>,
+}
+
+/// The server of one replication session.
+#[derive(Clone, Copy)]
+pub(crate) struct StreamServer {
+    pub identity: ServerIdentity,
+    /// Read before the session's first marker. The WAL from here on is from the session's run, without a restart.
+    pub flush_lsn: u64,
+    /// Whether it accepts physical replication.
+    pub is_wal_readable: bool,
 }
 
 /// The messages that one record covers at least.
@@ -299,7 +310,7 @@ impl Ingest<'_> {
     }
 
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
-    pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
+    pub fn start_stream(&mut self, sources: CompiledSources, server: StreamServer, proof: Option<Proof>) {
         let mappings = self.accept_sources(sources);
         let snapshot = self.active.get_snapshot_mut();
         if snapshot.publication_id.is_none() {
@@ -315,7 +326,8 @@ impl Ingest<'_> {
         self.active.stream = Some(Stream {
             decoder: Decoder::new(proof),
             tables: Tables::new(self.replica, mappings, revisions, bytes_max),
-            pending_server: Some(server),
+            server,
+            pending_server: Some(server.identity),
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
             observations: Observations::new(self.environment.get_time()),
@@ -509,7 +521,7 @@ impl Ingest<'_> {
         let tables = &mut self.active.get_stream_mut().tables;
         // Until a due deploy, the log's queries may read rows that are no longer exact.
         if !tables.is_deploy_due() && progress_position > self.writer.get_version().position {
-            self.writer.add_commit(progress_position);
+            self.apply_progress(progress_position);
         }
         let version = self.writer.get_version();
         if version > old_version {
@@ -525,6 +537,17 @@ impl Ingest<'_> {
             self.active.get_stream_mut().pending_anchors.push_back((version.position, anchor.start_lsn));
         }
         self.update_observations();
+    }
+
+    /// Advances the log to the `position` of a keepalive, if the WAL between the anchor and it can be proven after a restore.
+    /// That needs physical replication, and no restart in that WAL. Otherwise a marker advances the log.
+    fn apply_progress(&mut self, position: u64) {
+        let server = self.active.get_stream_mut().server;
+        if !server.is_wal_readable {
+            self.active.request_marker();
+        } else if self.active.anchor.is_some_and(|anchor| anchor.start_lsn >= server.flush_lsn) {
+            self.writer.add_commit(position);
+        }
     }
 
     fn add_staged_rows(&mut self) {
@@ -555,13 +578,9 @@ impl Ingest<'_> {
             self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
             self.active.is_origin_changed = true;
         }
-        if kind.may_have_origin {
-            // The origin's time identifies no run, so a marker of the current run is sampled instead.
-            let marker = Commit { time_us: i64::MAX, ..commit };
-            self.active.is_marker_requested |= self.active.origin.history.is_sample_due(&marker);
-        } else {
-            self.active.is_origin_changed |= self.active.origin.history.sample_commit(commit);
-        }
+        let run_lsn = self.active.get_stream_mut().server.flush_lsn;
+        self.active.is_origin_changed |=
+            self.active.origin.history.sample_commit(commit, kind.may_have_origin, run_lsn);
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {

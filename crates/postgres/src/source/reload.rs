@@ -6,6 +6,7 @@
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::deployment::DeployId;
-use super::history::PendingReload;
+use super::history::{PendingReload, SampledCommit};
 use super::ingest::Ingest;
 use crate::decoder::Commit;
 use crate::error::Reload;
@@ -60,17 +61,22 @@ impl Ingest<'_> {
 
     /// Returns the commits by which to recognize the log's history in the WAL of the run `server_start_us`, up to
     /// `end_lsn` and the newest first. Returns none if no proof is needed.
-    pub fn list_commits_to_prove(&self, server_start_us: i64, end_lsn: u64) -> Vec<Commit> {
+    pub fn list_commits_to_prove(&self, server_start_us: i64, end_lsn: u64) -> Vec<SampledCommit> {
         if !self.active.origin.history.needs_wal_proof(server_start_us) {
             return Vec::new();
         }
-        let commits = self.active.origin.history.sampled_commits.iter().chain(&self.active.anchor);
-        commits.rev().copied().filter(|commit| commit.end_lsn <= end_lsn).collect()
+        let samples = &self.active.origin.history.sampled_commits;
+        let is_unsampled = |anchor: &Commit| samples.iter().all(|it| it.commit != *anchor);
+        let anchor = self.active.anchor.filter(is_unsampled).map(SampledCommit::new);
+        let mut commits = Vec::from_iter(samples.iter().copied().chain(anchor));
+        commits.retain(|it| it.commit.end_lsn <= end_lsn);
+        commits.sort_by_key(|it| Reverse(it.commit.end_lsn));
+        commits
     }
 
-    /// Returns the anchor, unless the log may have followed the WAL from it into a later run.
-    pub fn get_anchor_of_current_run(&self) -> Option<Commit> {
-        self.active.anchor.filter(|anchor| self.active.origin.history.is_commit_of_current_run(anchor))
+    /// Returns false if the log may have followed the WAL from `commit` into a later run.
+    pub fn is_commit_of_current_run(&self, commit: &Commit) -> bool {
+        self.active.origin.history.is_commit_of_current_run(commit)
     }
 
     /// Returns false for a checkpoint of format 2.

@@ -1,7 +1,7 @@
 //! A source's connection to the modeled server, and what that source's records must therefore show.
 
 use bytes::Bytes;
-use livejoin_postgres::simulated::{ServerConnection, ServerState, SessionEvent};
+use livejoin_postgres::simulated::{Commit, ServerConnection, ServerState, SessionEvent};
 use livejoin_progress::Version;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -105,6 +105,16 @@ impl ServerConnection for Connection<'_> {
 
     fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64 {
         self.server.get_wal().find_run_end(commit_end_lsn, commit_time_us)
+    }
+
+    fn find_last_commit(&self, lsn: u64) -> Commit {
+        let commit = self.server.get_wal().find_commit_at(lsn);
+        Commit {
+            start_lsn: commit.start_lsn,
+            end_lsn: commit.end_lsn,
+            transaction_id: commit.xid,
+            time_us: commit.time_us,
+        }
     }
 
     fn read_catalog(&self) -> serde_json::Value {
