@@ -58,6 +58,11 @@ fn is_guard_synonym(key: &str) -> bool {
     GUARD_SYNONYMS.split(' ').any(|synonym| synonym == key)
 }
 
+fn is_remark_word(word: &str) -> bool {
+    let word = normalize_key(word);
+    ["see", "cf", "above", "below", "required"].contains(&word.as_str()) || is_guard_synonym(&word)
+}
+
 /// Returns the normalized text before the first colon of a line comment, and the text after it.
 pub(crate) fn split_key(comment: &str) -> Option<(String, &str)> {
     let (key, value) = comment.split_once(':')?;
@@ -138,7 +143,11 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
                     && !operand.name.contains('_');
                 // Of the synonyms, only "access" also describes what a query reads.
                 let is_requirement = match is_synonym {
-                    true if key == "access" && !operand.has_separator => false,
+                    true if key == "access" && !operand.has_separator => {
+                        operand.is_last_word
+                            && query_names.claim_readers.contains(operand.name)
+                            && (!starts_sentence || operand.has_remark)
+                    }
                     true => operand.is_last_word || query_names.claim_readers.contains(operand.name),
                     false => is_first_word && !starts_sentence && operand.is_last_word,
                 };
@@ -192,6 +201,8 @@ struct Operand<'a> {
     is_last_word: bool,
     /// Whether any such word follows it before `--` or the end of its line.
     has_following_words: bool,
+    /// Whether one of those words refers to another query, or to a requirement.
+    has_remark: bool,
 }
 
 impl<'a> Operand<'a> {
@@ -215,6 +226,7 @@ impl<'a> Operand<'a> {
                 has_separator,
                 is_last_word: !remainder.starts_with(char::is_alphanumeric),
                 has_following_words: remainder.contains(char::is_alphanumeric),
+                has_remark: remainder.split(|character: char| !character.is_alphabetic()).any(is_remark_word),
             });
         }
     }

@@ -3,15 +3,26 @@
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
-use crate::array_effects::can_element_remove_rows;
+use crate::array_effects::{analyze_sentinel, can_element_remove_rows};
+use crate::claim_restrictions::ClaimRestrictions;
+use crate::element_effect::Effect;
 use crate::error::{Result, bail, format_suggestion};
-use crate::guard_rows::{always_has_row, find_untested_parameter, may_return_false};
+use crate::guard_rows::{always_has_row, find_untested_parameter, list_lookup_constants, may_return_false};
 use crate::parameter_uses::{is_empty_for_null, is_list, is_optional, reads_all_elements};
-use crate::plan::{JoinKind, Node, Operator, Variable};
+use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
 use crate::query::{Parameter, Query};
+use crate::relation::VariableSet;
+use crate::sentinels::list_sentinel_candidates;
 
 /// `declared_names` are the parameters after `with` in the annotation of `guarded`, which is at `location`.
-pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[String], location: Location) -> Result<()> {
+/// `has_wildcard` tells that the select list of `guard` may contain `*`.
+pub(crate) fn check_guard(
+    guarded: &Query,
+    guard: &Query,
+    has_wildcard: bool,
+    declared_names: &[String],
+    location: Location,
+) -> Result<()> {
     let guard_name = &guard.name;
     if always_has_row(&guard.plan) {
         bail!(
@@ -19,7 +30,7 @@ pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[Stri
             "guard query \"{guard_name}\" always returns a row, so it would allow everyone; put its condition in WHERE"
         );
     }
-    if may_return_false(&guard.plan) {
+    if may_return_false(&guard.plan, &list_identity_columns(guard, has_wildcard)) {
         bail!(
             location,
             "guard query \"{guard_name}\" selects a boolean, but any row allows access, also one that is false; put its \
@@ -70,10 +81,27 @@ pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[Stri
                     guarded.name
                 )
             }
+            Some(_) if !is_declared && let Some(value) = find_shared_sentinel(guarded, guard, name) => bail!(
+                location,
+                "guard query \"{guard_name}\" and query \"{}\" both omit their condition on \"{name}\" if it is {value}, \
+                 so one permitted row grants access to all; write a separate query and guard for that case, or write \
+                 {declaration} if that is intended",
+                guarded.name
+            ),
             _ => {}
         }
     }
     Ok(())
+}
+
+/// Returns the selected columns that only repeat a claim, if `guard` merely looks up the client's own row by its claims.
+/// A boolean that is named beside them is then the guard's only test.
+fn list_identity_columns(guard: &Query, has_wildcard: bool) -> VariableSet {
+    let claims = list_claims(guard);
+    if has_wildcard || claims.len() < guard.parameters.len() {
+        return VariableSet::new();
+    }
+    list_lookup_constants(&guard.plan.root, &claims)
 }
 
 /// Returns whether a JSON value that is valid for both types has the same value in both.
@@ -86,10 +114,44 @@ fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
 /// Returns whether the parameter `name` is a list in both queries, and one more element fails no condition of `guard`.
 fn is_one_element_sufficient(guarded: &Query, guard: &Query, name: &str) -> bool {
     let parameter = get_parameter_variable(guard, name);
-    let is_encoded_list = is_list(&guard.plan.root, parameter)
-        && reads_all_elements(&guarded.plan.root, get_parameter_variable(guarded, name));
-    (matches!(guard.plan.get_type(parameter), DataType::Array(_)) || is_encoded_list)
-        && !can_element_remove_rows(&guard.plan.root, parameter)
+    let guarded_parameter = get_parameter_variable(guarded, name);
+    let is_encoded_list =
+        is_list(&guard.plan.root, parameter) && reads_all_elements(&guarded.plan.root, guarded_parameter);
+    if !matches!(guard.plan.get_type(parameter), DataType::Array(_)) && !is_encoded_list {
+        return false;
+    }
+    // If a claim restricts the query too, the guard need not test the elements that a claim excludes.
+    let claims = list_claims(guard);
+    let restrictions = match is_restricted_by_claim(guarded, name) {
+        true => ClaimRestrictions::default(),
+        false => ClaimRestrictions::new(&guard.plan, parameter, &claims),
+    };
+    !can_element_remove_rows(&guard.plan, parameter, &claims, restrictions)
+}
+
+fn is_restricted_by_claim(query: &Query, name: &str) -> bool {
+    ClaimRestrictions::new(&query.plan, get_parameter_variable(query, name), &list_claims(query))
+        .is_node_restricted(&query.plan.root)
+}
+
+fn list_claims(query: &Query) -> VariableSet {
+    let parameters = query.parameters.iter().zip(&query.plan.parameters);
+    parameters.filter(|(parameter, _)| parameter.claim.is_some()).map(|(_, variable)| *variable).collect()
+}
+
+/// Returns a value of the parameter `name`, as SQL, for which `guarded` reads all keys and one key satisfies `guard`.
+fn find_shared_sentinel(guarded: &Query, guard: &Query, name: &str) -> Option<String> {
+    let [guarded_parameter, guard_parameter] = [guarded, guard].map(|query| get_parameter_variable(query, name));
+    let reads_all_keys = |effect: &Effect| effect.reads_elements && !effect.is_partial;
+    let is_shared_sentinel = |value: &Scalar| {
+        let guard_rows = analyze_sentinel(&guard.plan, guard_parameter, value).rows;
+        guard_rows.can_increase && !guard_rows.can_decrease && {
+            let effects = analyze_sentinel(&guarded.plan, guarded_parameter, value);
+            !effects.rows.is_partial && effects.columns.iter().chain([&effects.rows]).any(reads_all_keys)
+        }
+    };
+    let value = list_sentinel_candidates(&guarded.plan, guarded_parameter).into_iter().find(is_shared_sentinel)?;
+    (!is_restricted_by_claim(guarded, name)).then(|| value.map_columns(&mut |_| name).to_string())
 }
 
 fn get_parameter_variable(query: &Query, name: &str) -> Variable {

@@ -119,7 +119,7 @@ fn has_scalar(node: &Node, is_match: &impl Fn(&Scalar) -> bool) -> bool {
         || node.list_inputs().into_iter().any(|input| has_scalar(input, is_match))
 }
 
-fn list_scalars(node: &Node) -> Vec<&Scalar> {
+pub(crate) fn list_scalars(node: &Node) -> Vec<&Scalar> {
     match &node.operator {
         Operator::Scan(scan) => scan.key.iter().map(|(_, value)| value).chain(&scan.filter).collect(),
         Operator::Elements { array, .. } => vec![array],

@@ -325,7 +325,6 @@ fn refuse_guards_that_one_element_of_an_array_satisfies() {
 }
 
 #[test]
-#[should_panic(expected = "N812: 6 guards that one element satisfies are accepted")]
 fn refuse_guards_that_only_resemble_a_test_of_every_element() {
     let guards = [
         "SELECT 1 WHERE :ids::bigint[] = '{}' OR (:ids::bigint[])[1] = ANY(:jwt_ids::bigint[])",
@@ -335,9 +334,45 @@ fn refuse_guards_that_only_resemble_a_test_of_every_element() {
         "SELECT 1 $own HAVING count(*) = count(DISTINCT id)",
         "SELECT 1 WHERE NOT EXISTS (SELECT FROM (SELECT team_id FROM issues WHERE id = ANY(:ids) ORDER BY id LIMIT 1) i
          WHERE team_id <> :jwt_team)",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' UNION SELECT 1 FROM issues WHERE id = (:ids)[1] AND team_id = :jwt_team",
+        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] OR array_position(:ids, :jwt_id) > 0",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT max(id) $own) > 5",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT title $own LIMIT 1) = 'open'",
+        "SELECT 1 WHERE coalesce((:ids::bigint[])[1] = ANY(:jwt_ids::bigint[]), :ids = '{}')",
+        "SELECT 1 WHERE CASE WHEN :ids::bigint[] = '{}' THEN true ELSE (:ids)[1] = ANY(:jwt_ids::bigint[]) END",
+        "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || :ids)",
+        "SELECT 1 WHERE NOT ARRAY[(:ids::bigint[])[1]] && :jwt_banned_ids::bigint[]",
+        "SELECT 1 $own AND :ids <@ :ids",
+        "SELECT 1 $own GROUP BY title HAVING count(*) > 0 OR count(*) = cardinality(:ids)",
+        "SELECT 1 $own HAVING count(*) >= cardinality(:ids) - 1",
+        "SELECT 1 $own HAVING count(*) >= cardinality(:ids) / 2",
+        "SELECT 1 $own HAVING count(*) = least(cardinality(:ids), 100)",
+        "SELECT 1 $own HAVING count(*) = array_lower(:ids, 1)",
+        "SELECT 1 $own HAVING count(*) = (:ids)[1]",
+        "SELECT 1 $own HAVING count(*) = count(*) FILTER (WHERE title = 'open')",
+        "SELECT 1 $own HAVING bool_and(title = 'open')",
+        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(title) $own)",
+        "SELECT 1 WHERE (SELECT count(*) $own) <= (SELECT count(*) FROM issues WHERE id = ANY(:ids))",
+        "SELECT 1 FROM issues i JOIN issues j ON j.team_id = i.team_id AND j.title = :jwt_sub WHERE i.id = ANY(:ids)
+         HAVING count(*) = count(DISTINCT i.id)",
+        "SELECT 1 FROM (SELECT team_id FROM issues WHERE id = ANY(:ids) LIMIT 10) i HAVING bool_and(team_id = :jwt_team)",
+        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(*) FROM (SELECT FROM issues WHERE id = ANY(:ids) LIMIT 2) i)",
+        "SELECT 1 WHERE :jwt_team::integer = ALL (SELECT team_id FROM issues WHERE id = ANY(:ids) ORDER BY id LIMIT 1)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign OFFSET 1)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign AND id = (:ids)[1])",
     ];
-    let accepted_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
-    assert!(accepted_count == 0, "N812: {accepted_count} guards that one element satisfies are accepted");
+    let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
+    let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
+    assert_eq!(Vec::from_iter(outcomes), []);
+}
+
+#[test]
+fn accept_a_guard_that_skips_only_the_elements_which_a_claim_excludes_from_the_query() {
+    let queries = "-- name: guard
+        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL);
+        -- name: result\n-- allow: guard
+        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team";
+    compile_files(SCHEMA, queries, None).unwrap();
 }
 
 #[test]
@@ -374,6 +409,60 @@ fn accept_guards_that_test_every_element_of_an_array() {
         "SELECT 1 FROM issues WHERE id = ALL(:ids) AND team_id = :jwt_team",
         "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i WHERE id = ANY(:ids)
          AND NOT EXISTS (SELECT FROM teams WHERE id = i.team_id AND id = :jwt_team))",
+        "SELECT 1 WHERE array_remove(:ids::bigint[], 0) = :jwt_ids::bigint[]",
+        "SELECT 1 WHERE array_remove(:ids::bigint[], :jwt_id) <@ :jwt_ids::bigint[]",
+        "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || 0::bigint)",
+        "SELECT 1 WHERE (:ids::bigint[] || 1::bigint) <@ :jwt_ids::bigint[]",
+        "SELECT 1 WHERE NOT (:ids::bigint[] || 1::bigint) && :jwt_banned_ids::bigint[]",
+        "SELECT 1 WHERE coalesce(:ids::bigint[], :jwt_ids::bigint[]) <@ :jwt_ids",
+        "SELECT 1 WHERE :ids::bigint[] IS NOT DISTINCT FROM :jwt_ids::bigint[]",
+        "SELECT 1 WHERE (:ids::bigint[] <@ :jwt_ids::bigint[]) IS TRUE",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR cardinality(:ids) = 0 OR :ids <@ :jwt_ids::bigint[]",
+        "SELECT 1 WHERE array_length(:ids::bigint[], 1) IS NULL OR :ids <@ :jwt_ids::bigint[]",
+        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] AND :ids = array_remove(:ids, NULL) AND (:ids)[1] > 0",
+        "SELECT 1 WHERE CASE WHEN :jwt_is_admin THEN true ELSE :ids::bigint[] <@ :jwt_ids::bigint[] END",
+        "SELECT 1 WHERE CASE WHEN :ids::bigint[] <@ :jwt_ids::bigint[] THEN true ELSE :jwt_is_admin END",
+        "SELECT 1 WHERE CASE WHEN EXISTS (SELECT $foreign) THEN false ELSE true END",
+        "SELECT 1 WHERE :jwt_is_admin UNION SELECT 1 $own HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 $own HAVING count(*) = coalesce(array_length(:ids, 1), 0)",
+        "SELECT 1 $own HAVING count(*) = greatest(cardinality(:ids), 1)",
+        "SELECT 1 WHERE (SELECT count(*) $own GROUP BY title ORDER BY 1 DESC LIMIT 1) = cardinality(:ids)",
+        "SELECT 1 $own HAVING count(*) = 2 * cardinality(:ids)",
+        "SELECT 1 $own HAVING count(*) = cardinality(array_remove(:ids, NULL))",
+        "SELECT 1 $own HAVING count(*) = CASE WHEN cardinality(:ids) = 0 THEN 1 ELSE cardinality(:ids) END",
+        "SELECT 1 $own HAVING cardinality(array_agg(id)) = cardinality(:ids)",
+        "SELECT 1 $own HAVING sum(team_id / team_id) = cardinality(:ids) LIMIT 1",
+        "SELECT 1 $own AND title::integer > 0 HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 FROM (SELECT id $own ORDER BY id LIMIT 100) i HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING count(*) = count(*) FILTER (WHERE team_id = :jwt_team)",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING count(*) = sum(CASE WHEN team_id = :jwt_team THEN 1 END)",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team) OR count(*) = 0",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team) IS NOT FALSE",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING max(id) IS NULL OR bool_and(team_id = :jwt_team)",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids)
+         HAVING bool_and(EXISTS (SELECT FROM teams t WHERE t.id = team_id AND t.id = :jwt_team))",
+        "SELECT 1 $foreign HAVING coalesce(bool_and(body IS NULL), true)",
+        "SELECT 1 $own HAVING coalesce(bool_and(body IS NULL), true)",
+        "SELECT 1 FROM issues i LEFT JOIN teams t ON t.id = team_id AND t.id = :jwt_team WHERE i.id = ANY(:ids)
+         HAVING count(*) = count(t.id)",
+        "SELECT 1 FROM teams t, issues i WHERE t.id = :jwt_team AND i.id = ANY(:ids) HAVING bool_and(team_id = t.id)",
+        "SELECT 1 FROM teams t LEFT JOIN issues i ON team_id = t.id AND i.id = ANY(:ids) WHERE t.id = :jwt_team
+         HAVING count(i.id) = cardinality(:ids)",
+        "SELECT 1 FROM teams t WHERE EXISTS (SELECT FROM issues WHERE team_id = t.id AND id = ANY(:ids))
+         HAVING bool_and(t.id = :jwt_team)",
+        "SELECT 1 WHERE ARRAY(SELECT team_id FROM issues WHERE id = ANY(:ids)) <@ :jwt_teams::integer[]",
+        "SELECT 1 WHERE :ids::bigint[] <@ ARRAY(SELECT id $own)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign LIMIT 1)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT id $foreign ORDER BY title LIMIT 5)",
+        "SELECT 1 WHERE (SELECT count(*) $foreign) = 0 AND cardinality(:ids) BETWEEN 1 AND 100",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign GROUP BY team_id HAVING count(*) > 0)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = ANY(:ids) AND id NOT IN (SELECT id $own))",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i LEFT JOIN (SELECT id $own) o USING (id)
+         WHERE i.id = ANY(:ids) AND o.id IS NULL)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM teams WHERE id <> :jwt_team
+         AND id IN (SELECT team_id FROM issues WHERE id = ANY(:ids)))",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i WHERE id = ANY(:ids)
+         AND (SELECT id FROM teams WHERE id = i.team_id ORDER BY id LIMIT 1) IS DISTINCT FROM :jwt_team)",
     ];
     let errors = guards.into_iter().filter_map(|guard| Some((guard, find_array_guard_error(guard)?)));
     assert_eq!(Vec::from_iter(errors), []);

@@ -308,31 +308,77 @@ fn refuse_a_guard_whose_parameter_decides_only_the_selected_count() {
 }
 
 #[test]
-#[should_panic(expected = "N84: a requirement that starts with \"access\" is taken for prose")]
 fn refuse_a_requirement_that_starts_with_access_and_has_no_colon() {
-    let annotation = format!(
-        "SELECT 1;\n-- name: members\nSELECT user_id {MEMBERS};\n-- name: second\n-- access members, see above"
-    );
-    assert_eq!(has_guard(&annotation), None, "N84: a requirement that starts with \"access\" is taken for prose");
+    for comment in ["-- access members, see above", "-- Access members (defined above)", "-- access members; no guests"]
+    {
+        let annotation = format!("SELECT 1;\n-- name: members\nSELECT user_id {MEMBERS};\n-- name: second\n{comment}");
+        assert_eq!(has_guard(&annotation), None, "{comment}");
+    }
 }
 
-/// With `:id = 0`, the owner of any project reads the issues of all.
+/// With the sentinel value, the owner of any project would read the issues of all.
 #[test]
-#[should_panic(expected = "N135: a guard is accepted although one parameter value disables its condition")]
 fn refuse_a_shared_condition_that_a_constant_disables() {
-    let build_condition = |column: &str| format!("{column} = CASE WHEN :id > 0 THEN :id ELSE {column} END");
-    let error = find_guard_error(
-        &format!("SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND {}", build_condition("id")),
-        &format!("SELECT id FROM issues WHERE {}", build_condition("project_id")),
-    );
-    assert!(error.is_some(), "N135: a guard is accepted although one parameter value disables its condition");
+    for (condition, value) in [
+        ("$key = CASE WHEN :id > 0 THEN :id ELSE $key END", "0"),
+        ("(:id = 0 OR $key = :id)", "0"),
+        ("($key = :id OR :id < -5)", "-6"),
+        ("(:id IN (-1, -2) OR $key = :id)", "-1"),
+        ("CASE :id::int WHEN 9 THEN true ELSE $key = :id END", "9"),
+        ("NOT (:id <> 0 AND $key <> :id)", "0"),
+        ("$key = coalesce(nullif(:id::int, 0), $key)", "0"),
+        ("(:id = 'all' OR $key::text = :id)", "'all'"),
+        ("$key::text LIKE :id", "'%'"),
+        ("$key::text ILIKE :id || '%'", "''"),
+    ] {
+        let guard_rows = format!("FROM projects WHERE owner_id = :jwt_sub AND {}", condition.replace("$key", "id"));
+        let rows = format!("FROM issues WHERE {}", condition.replace("$key", "project_id"));
+        for (guard, query) in [
+            (format!("SELECT 1 {guard_rows}"), format!("SELECT id {rows} ORDER BY path LIMIT 9")),
+            (format!("SELECT 1 WHERE EXISTS (SELECT {guard_rows})"), format!("SELECT max(path) {rows}")),
+        ] {
+            let error = find_guard_error(&guard, &query).unwrap_or_default();
+            assert!(error.contains(&format!("if it is {value}")) || error.contains("is NULL"), "{guard}: {error}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "N135: a guard is accepted although it only selects its condition")]
+fn accept_a_constant_that_disables_a_condition_if_the_guard_covers_it() {
+    let all_issues = "SELECT id FROM issues WHERE :id = 0 OR project_id = :id";
+    let owns_any = "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND (:id = 0 OR id = :id)";
+    for (guard, query) in [
+        ("SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND id = :id", all_issues),
+        ("SELECT 1 FROM projects WHERE :id = 0 AND :jwt_is_admin OR id = :id AND owner_id = :jwt_sub", all_issues),
+        (
+            "SELECT 1 WHERE NOT EXISTS (SELECT FROM projects WHERE owner_id <> :jwt_sub AND (:id = 0 OR id = :id))",
+            all_issues,
+        ),
+        (&format!("{owns_any} AND :id <> 0"), all_issues),
+        (&format!("{owns_any} AND (:id <> 0 OR :jwt_is_admin)"), all_issues),
+        (owns_any, "SELECT id FROM issues WHERE project_id = :id"),
+        (owns_any, "SELECT id FROM issues WHERE project_id = :id AND (:id = 0 OR origin_id = :id)"),
+        (owns_any, "SELECT id FROM issues WHERE :id = 0 AND path = 'public' OR project_id = :id"),
+        (owns_any, "SELECT id FROM projects WHERE owner_id = :jwt_sub AND (:id = 0 OR id = :id)"),
+    ] {
+        assert_eq!(find_guard_error(guard, query), None, "{guard}; {query}");
+    }
+}
+
+#[test]
 fn refuse_a_guard_that_selects_its_condition_beside_another_column() {
-    let is_refused = compile_guarded("-- allow: is_member", "SELECT is_admin, user_id $members").is_err();
-    assert!(is_refused, "N135: a guard is accepted although it only selects its condition");
+    for columns in ["is_admin, user_id", "user_id, is_admin", "1, is_admin", ":jwt_sub AS sub, NOT is_admin"] {
+        let error = compile_guarded("-- allow: is_member", &format!("SELECT {columns} $members")).unwrap_err();
+        assert!(error.message.contains("selects a boolean"), "{columns}: {error}");
+    }
+    for guard in [
+        "SELECT user_id FROM members WHERE user_id = :jwt_sub",
+        "SELECT user_id, is_admin FROM members WHERE user_id = :jwt_sub AND is_admin",
+        "SELECT id, is_public FROM projects WHERE owner_id = :jwt_sub",
+        "SELECT id, is_public FROM projects WHERE id = :id AND owner_id = :jwt_sub",
+    ] {
+        assert_eq!(find_guard_error(guard, "SELECT id FROM issues WHERE project_id = :id"), None, "{guard}");
+    }
 }
 
 #[test]
