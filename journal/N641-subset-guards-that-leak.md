@@ -8,8 +8,8 @@ true)`.
 **Cause.** Any array that was computed from the parameter counted as all of it. And the `WHERE` of a statement without `FROM` was skipped like the
 gate of a subquery.
 
-**Fix.** Only the whole array counts, and only a filter below a left join can be a gate. Two forms remain as cases of
-[N135](N135-optional-and-list-parameters.md): an alternative that tests one element by its subscript, and `ANY` inside `coalesce`.
+**Fix.** Only the whole array counts, and only a filter below a left join can be a gate. An alternative that tests one element by its
+subscript is [N812](N812-guards-that-resemble-a-full-test.md).
 
 **Test.** `refuse_a_guard_without_a_table_that_null_satisfies` in `crates/sql`, and the refusals of guards on arrays.
 

@@ -1,16 +1,25 @@
-# N812: `check` accepts further guards that one element satisfies
+# N812: `check` accepted further guards that one element satisfies
 
 **Found by** an independent model that tested the fix of N745.
 
 **Symptom.** Seven guards were deployed that let a client read another project by adding it to a list. The likeliest was `CASE WHEN :ids = '{}' THEN
 true ELSE EXISTS (...) END`.
 
-**Cause.** The analysis ignored the later results of a `CASE`. It also accepts any expression of the array as its total, and ignores a `LIMIT` and an
-alternative that it does not recognize.
+**Cause.** The analysis ignored the later results of a `CASE`. It also accepted any expression of the array, and any second aggregate, as its total, and
+ignored a `LIMIT` and an alternative that it did not recognize.
 
-**Fix.** A result of a `CASE` that one element satisfies is refused. The other six forms are open, and no fix was attempted.
+**Fix.** Each value now records whether it reads elements, and whether it may read only some.
 
-**Test.** `refuse_guards_that_one_element_of_an_array_satisfies`. The expected failure is `refuse_guards_that_only_resemble_a_test_of_every_element`
-in `crates/sql`.
+- A `CASE` is a disjunction of its branches. An alternative that reads elements without testing all of them voids the others.
+- A total is an expression that evaluates to at least the array's length, or an aggregate of rows that no claim and no `LIMIT` has removed. The same holds for
+  the rows of `bool_and`. A claim that also restricts the guarded query does not count.
+- A column above a `LIMIT` tests only some elements, and a comparison of the array with itself tests none.
 
-**Cost.** None.
+**Sound guards.** Earlier fixes refused `array_remove(:ids, 0) = :jwt_ids`. It exempts one constant that its author chose, as the accepted
+`:ids <@ (:jwt_ids || 0)` does, so it is accepted again. So are `CASE WHEN :jwt_is_admin THEN true ELSE ... END`, `IS TRUE`, and the count of an outer join.
+Comparing the claims of two aggregates was considered and rejected: it refuses a cross join with the user's own row.
+
+**Tests.** `refuse_guards_that_only_resemble_a_test_of_every_element` (32 guards) and `accept_guards_that_test_every_element_of_an_array` in `crates/sql`.
+
+**Cost.** A sound guard that inspects only the first row of a deliberate order needs `with :ids`. Whether a test of every element is the intended one
+remains [N135](N135-optional-and-list-parameters.md).

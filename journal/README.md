@@ -277,7 +277,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
 | N82 | fixed | [a join on an `IN` list lost its index](N82-in-list-join-index.md) |
 | N83 | fixed | [an argument of any type made a parameter text](N83-polymorphic-argument-type.md) |
-| N84 | **partly fixed** | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
+| N84 | fixed | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
 | N85 | fixed | [`FILTER` typed a parameter before the aggregate's argument](N85-filter-parameter-type.md) |
 | N90 | fixed | [an expression index prevents every copy](N90-index-function.md) |
 | N91 | **open** | [after a takeover, an update of no input copies the table](N91-takeover-copies-generated-column.md) |
@@ -299,7 +299,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N132 | fixed | [the resume of a lagging query blocked every new query](N132-lagging-resume.md) |
 | N133 | fixed | [Firefox reconnected a minute after a long outage](N133-firefox-backoff.md) |
 | N134 | fixed | [a `subscribe` on a saturated link was never answered](N134-slow-link-starves-subscribe.md) |
-| N135 | **partly fixed** | [`check` accepted guards that NULL or one list element satisfied](N135-optional-and-list-parameters.md) |
+| N135 | **partly fixed**, **given up** | [`check` accepted guards that NULL or one list element satisfied](N135-optional-and-list-parameters.md) |
 | N136 | fixed | [`fetchRows` lacked a commit that the client had confirmed](N136-fetch-rows-goes-back.md) |
 | N137 | fixed | [a restarted gateway refused valid tokens](N137-pending-key-set.md) |
 | N138 | fixed | [`loadMore` replaced every loaded row and key](N138-load-more-replaces-rows.md) |
@@ -481,7 +481,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
-| N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N812 | fixed | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |

@@ -343,6 +343,7 @@ fn refuse_guards_that_only_resemble_a_test_of_every_element() {
         "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || :ids)",
         "SELECT 1 WHERE NOT ARRAY[(:ids::bigint[])[1]] && :jwt_banned_ids::bigint[]",
         "SELECT 1 $own AND :ids <@ :ids",
+        "SELECT 1 WHERE coalesce(:jwt_id::bigint = ANY(:ids), :ids = '{}')",
         "SELECT 1 $own GROUP BY title HAVING count(*) > 0 OR count(*) = cardinality(:ids)",
         "SELECT 1 $own HAVING count(*) >= cardinality(:ids) - 1",
         "SELECT 1 $own HAVING count(*) >= cardinality(:ids) / 2",

@@ -382,6 +382,16 @@ fn refuse_a_guard_that_selects_its_condition_beside_another_column() {
 }
 
 #[test]
+#[should_panic(expected = "N135: a guard is accepted although it only selects a permission")]
+fn refuse_a_guard_that_selects_a_permission_beside_a_parameter() {
+    let error = find_guard_error(
+        "SELECT id, is_public FROM projects WHERE id = :id",
+        "SELECT id FROM issues WHERE project_id = :id",
+    );
+    assert!(error.is_some(), "N135: a guard is accepted although it only selects a permission");
+}
+
+#[test]
 fn refuse_a_one_element_guard_however_the_query_reads_the_list() {
     let error = find_guard_error(
         "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND id::text = ANY(string_to_array(:ids, ','))",
