@@ -160,6 +160,21 @@ impl Directory {
         if self.is_durable { self.handle.sync_all() } else { Ok(()) }
     }
 
+    fn write_slices(&self, path: &Path, slices: &[&[u8]]) -> io::Result<()> {
+        let (mut file, mut chunk) = (File::create(path)?, Vec::with_capacity(WRITE_CHUNK_BYTES));
+        for mut slice in slices.iter().copied() {
+            while let Some(piece) = slice.split_off(..WRITE_CHUNK_BYTES - chunk.len()) {
+                chunk.extend_from_slice(piece);
+                file.write_all(&chunk)?;
+                self.sync_data(&file)?;
+                chunk.clear();
+            }
+            chunk.extend_from_slice(slice);
+        }
+        file.write_all(&chunk)?;
+        self.sync_data(&file)
+    }
+
     fn open_for_writing(&self, name: &str) -> io::Result<File> {
         self.restore_cache_directory()?;
         File::options().create(true).truncate(false).write(true).open(self.path.join(name))
@@ -222,19 +237,10 @@ impl FileSystem for Directory {
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         self.restore_cache_directory()?;
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
-        let (mut file, mut chunk) = (File::create(&temporary_path)?, Vec::with_capacity(WRITE_CHUNK_BYTES));
-        for mut slice in slices.iter().copied() {
-            while let Some(piece) = slice.split_off(..WRITE_CHUNK_BYTES - chunk.len()) {
-                chunk.extend_from_slice(piece);
-                file.write_all(&chunk)?;
-                self.sync_data(&file)?;
-                chunk.clear();
-            }
-            chunk.extend_from_slice(slice);
-        }
-        file.write_all(&chunk)?;
-        self.sync_data(&file)?;
-        fs::rename(temporary_path, self.path.join(name))?;
+        self.write_slices(&temporary_path, slices)
+            .and_then(|()| fs::rename(&temporary_path, self.path.join(name)))
+            // If the removal fails too, the next `open` repeats it.
+            .inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
         self.sync_entries()
     }
 

@@ -33,6 +33,7 @@ pub trait FileSystem {
     }
 
     /// Creates or replaces a file with the concatenated `slices`. After a crash it has either its old or its new content.
+    /// A failed write leaves no temporary file.
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;
 
     /// Overwrites or extends the file, and creates it if it is absent. `offset` is at most its length. A crash may leave

@@ -19,6 +19,7 @@ struct DiskState {
     jobs: Vec<Job>,
     is_full: bool,
     capacity_bytes: Option<usize>,
+    unusable_bytes: usize,
     power_loss: Option<PowerLoss>,
     limits: Option<DiskLimits>,
     /// The bytes that the latest job has read or written.
@@ -101,6 +102,11 @@ impl MemoryDisk {
         self.lock_state().capacity_bytes = capacity_bytes;
     }
 
+    /// Makes `get_free_bytes` report `unusable_bytes` more than a write can use, as under a quota or beside another writer.
+    pub fn set_unusable_bytes(&self, unusable_bytes: usize) {
+        self.lock_state().unusable_bytes = unusable_bytes;
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         self.lock_state().get_used_bytes()
     }
@@ -158,7 +164,8 @@ impl FileSystem for MemoryDisk {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        Ok(self.lock_state().get_free_bytes() as u64)
+        let state = self.lock_state();
+        Ok(state.get_free_bytes().saturating_add(state.unusable_bytes) as u64)
     }
 
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {

@@ -18,7 +18,7 @@ use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError}
 use super::merge::{Merge, MergeOutput, MergeTarget, build_empty_snapshots};
 use super::reserve::is_merge_due_at_low_space;
 use super::row_measurement::{MeasuredRows, RowMeasurement};
-use super::space::measure_free_bytes;
+use super::space::{measure_free_bytes, tolerate_full_disk};
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
 
@@ -77,15 +77,19 @@ impl Compaction {
                 (builder, CompactionOutput { replaced_numbers: file_numbers, ..CompactionOutput::default() })
             }
         };
-        if !builder.is_empty() && measure_free_bytes(file_system)? < builder.get_block_bytes() + reserved_bytes {
-            let mut abandoned_streams: Vec<_> = output.examinations.iter().map(|(stream, _)| *stream).collect();
-            if let Some(Self::Merge(merge)) = &output.continuation {
-                abandoned_streams.extend(merge.get_current_stream());
-            }
-            return Ok(CompactionOutput { is_out_of_space: true, abandoned_streams, ..CompactionOutput::default() });
+        if builder.is_empty() {
+            return Ok(output);
         }
-        let file = (!builder.is_empty()).then(|| builder.write_file(file_system, file_number)).transpose()?;
-        Ok(CompactionOutput { file, ..output })
+        if measure_free_bytes(file_system)? >= builder.get_block_bytes() + reserved_bytes
+            && let Some(file) = tolerate_full_disk(file_system, builder.write_file(file_system, file_number))?
+        {
+            return Ok(CompactionOutput { file: Some(file), ..output });
+        }
+        let mut abandoned_streams: Vec<_> = output.examinations.iter().map(|(stream, _)| *stream).collect();
+        if let Some(Self::Merge(merge)) = &output.continuation {
+            abandoned_streams.extend(merge.get_current_stream());
+        }
+        Ok(CompactionOutput { is_out_of_space: true, abandoned_streams, ..CompactionOutput::default() })
     }
 }
 
@@ -307,4 +311,26 @@ fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64, is_space_low: bool) -
         || usage.has_many_deletes()
         || may_have_shrunk
         || (is_space_low && is_merge_due_at_low_space(blocks, usage.expired_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::PartitionId;
+    use livejoin_progress::Version;
+    use livejoin_protocol::record::RecordPoint;
+
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn postpone_a_compaction_whose_write_fails_after_the_check_of_the_free_space() {
+        let disk = MemoryDisk::default();
+        disk.set_capacity(Some(0));
+        disk.set_unusable_bytes(1 << 30);
+        let streams = vec![StreamId { table: TableId(1), partition: PartitionId(0) }];
+        let horizon = RecordPoint { index: 1, version: Version::new(1, 1), hash: 0 };
+        let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };
+        let output = Compaction::Clear { streams, target }.run(&disk, 1, 0).map_err(|failure| failure.error).unwrap();
+        assert!(output.is_out_of_space && output.file.is_none());
+    }
 }

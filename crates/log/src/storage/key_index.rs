@@ -188,10 +188,9 @@ impl KeyIndex {
             bytes.append(&mut encode_frame(&bucket));
             offsets.push(u32::try_from(bytes.len()).expect("a table and a block are far below 4 GiB"));
         }
-        if !scratch.has_capacity(file_system, bytes.len() as u64)? {
+        if !scratch.write_file(file_system, self.bucket_offsets.len(), &bytes)? {
             return self.end_pass(file_system, scratch, self.pass_buckets.len() / 2);
         }
-        scratch.write_file(file_system, self.bucket_offsets.len(), &bytes)?;
         self.bucket_offsets.push(offsets);
         Ok(())
     }

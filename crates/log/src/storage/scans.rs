@@ -324,8 +324,11 @@ mod tests {
     }
 
     /// Checks a scan whose disk has `get_spare_bytes()` beyond the data file in each step. Returns its `input_bytes`.
-    fn check_scan(step_bytes: usize, mut get_spare_bytes: impl FnMut() -> usize) -> usize {
-        let disk = MemoryDisk::default();
+    fn check_scan(step_bytes: usize, get_spare_bytes: impl FnMut() -> usize) -> usize {
+        check_scan_on_disk(MemoryDisk::default(), step_bytes, get_spare_bytes)
+    }
+
+    fn check_scan_on_disk(disk: MemoryDisk, step_bytes: usize, mut get_spare_bytes: impl FnMut() -> usize) -> usize {
         let (history, expected_rows) = write_stream(&disk);
         let data_bytes = disk.get_used_bytes();
         let scratch = ScratchSpaces::default().create_space(RESERVED_BYTES as u64);
@@ -355,6 +358,15 @@ mod tests {
             }
             input_sizes.dedup();
             assert_eq!(input_sizes, [check_scan(step_bytes, || 1 << 30)]);
+        }
+    }
+
+    #[test]
+    fn scan_rows_although_scratch_writes_fail_after_the_check_of_the_free_space() {
+        for spare_bytes in (0..1_200_000).step_by(150_000) {
+            let disk = MemoryDisk::default();
+            disk.set_unusable_bytes(1 << 30);
+            check_scan_on_disk(disk, 104 << 10, || spare_bytes);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::checkpoint::{format_file_name, remove_files};
-use super::space::measure_free_bytes;
+use super::space::{measure_free_bytes, tolerate_full_disk};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError};
 
@@ -27,7 +27,7 @@ impl ScratchSpace {
 
     /// Returns whether its files, with another of `file_bytes`, take at most half of the space beyond `reserved_bytes`.
     /// The other half remains for commits and concurrent jobs.
-    pub fn has_capacity(&self, file_system: &dyn FileSystem, file_bytes: u64) -> Result<bool, LogError> {
+    fn has_capacity(&self, file_system: &dyn FileSystem, file_bytes: u64) -> Result<bool, LogError> {
         let remaining_bytes = measure_free_bytes(file_system)?.saturating_sub(self.reserved_bytes + file_bytes);
         Ok(self.used_bytes.load(Ordering::Relaxed) + file_bytes <= remaining_bytes)
     }
@@ -44,10 +44,15 @@ impl ScratchSpace {
         Ok(())
     }
 
-    pub fn write_file(&self, file_system: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> Result<(), LogError> {
+    /// Returns whether the file fitted. Another writer can take the space between the check and the write.
+    pub fn write_file(&self, file_system: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> Result<bool, LogError> {
+        if !self.has_capacity(file_system, bytes.len() as u64)? {
+            return Ok(false);
+        }
         self.used_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let name = self.format_file_name(file_index);
-        file_system.write_file(&name, &[bytes]).map_err(LogError::wrap_io("write", &name))
+        let result = file_system.write_file(&name, &[bytes]).map_err(LogError::wrap_io("write", &name));
+        Ok(tolerate_full_disk(file_system, result)?.is_some())
     }
 }
 

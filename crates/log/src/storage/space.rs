@@ -1,5 +1,6 @@
 //! The free space of the disk. Each journal write measures it, and so does a periodic probe while it is low.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use super::journal::remove_spare_file;
@@ -20,6 +21,20 @@ pub struct DiskSpace {
 
 pub fn measure_free_bytes(file_system: &dyn FileSystem) -> Result<u64, LogError> {
     file_system.get_free_bytes().map_err(LogError::wrap_io("stat", "the data directory"))
+}
+
+/// Returns `None` if the write of a new file has failed for lack of space and has left no file. A file that exists
+/// indicates a failed sync of the directory, which must stop the server.
+pub fn tolerate_full_disk<T>(file_system: &dyn FileSystem, result: Result<T, LogError>) -> Result<Option<T>, LogError> {
+    match result {
+        Err(LogError::Io { file_name, cause, .. })
+            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+                && file_system.get_file_bytes(&file_name).is_err_and(|error| error.kind() == ErrorKind::NotFound) =>
+        {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 impl DiskSpace {
