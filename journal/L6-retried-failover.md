@@ -16,8 +16,10 @@ A retry and an intended second failover have the same bytes, and differ in wheth
 delivers the result reports that, and the log servers relay it to all writers. A primary that finds the fork at the log's head without that
 report first stores a deadline, until which the same lag is a retry. A lost report thus discards less, never more.
 
-**What remains.** A response that the socket of the caller or of a proxy [has acknowledged](N472-close-counted-as-delivery.md), and that is lost afterwards.
-The cluster then sees what it sees of two intended failovers, so no fix without a key is possible. The same holds for
+**What remains, and is given up.** A response that the socket of the caller or of a proxy [has acknowledged](N472-close-counted-as-delivery.md), and that is lost afterwards.
+No fix is possible. Take two runs with two keyless requests of the same lag each. In one, the caller reads the first response and wants a second failover. In the other, a
+proxy loses that response after acknowledging it, and the caller retries. The cluster receives the same packets at the same times, so it acts alike in both. The API requires a second
+fork in the first run, and none in the second. Only the caller knows which run it is in, and `Idempotency-Key` is how it says so. The same holds for
 [a reset between the response's first byte and the rest](N671-reset-from-the-network.md).
 
 **Rejected.** Requiring a key would break every program that follows the first manual. Taking each repeated lag for a retry would ignore

@@ -13,7 +13,11 @@ the response with a reset, or the caller had closed its socket during a partitio
 and its next failover would be ignored, as in N631.
 
 **What remains.** A fault of this kind that starts in the round trip between that acknowledgement and the arrival of the rest. The primary then sees
-the same packets as from HAProxy. That is part of [L6](L6-retried-failover.md).
+the same packets as from HAProxy. That is part of [L6](L6-retried-failover.md), and is given up with it.
+
+**Failed attempt.** Only the acknowledgement number of the reset can differ, and Linux discards it. On loopback, one caller aborted after it had read 200 further bytes, and another
+after its socket had dropped them. The sender saw the same in both cases: `ECONNRESET`, 200 bytes in `SIOCOUTQ`, and equal `tcpi_bytes_acked`, `tcpi_delivered` and `tcpi_segs_in`. Splitting the response
+further only moves the ambiguity to its last segment. Reading the reset itself would need a raw socket, which the primary has no privilege for.
 
 **Test.** `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response` in `crates/primary`. The expected failure for
 what remains is `report_no_acknowledgement_after_a_reset_between_the_first_byte_and_the_remainder` in `crates/runtime`.

@@ -19,10 +19,15 @@ directory undid a later deploy once that standby restarted. Each writer now repo
 every deploy supersedes all reported ones. Files that no writer has ever loaded cannot be told from an edit. So no directory may remove the
 guard of a deployed query, as none may drop a table. That takes `livejoin deploy`.
 
-**What remains.** Starting a writer with such files still deploys their other differences, such as a weaker guard or a further query.
-Refusing those would also refuse the documented edits, including one that makes a guard stricter.
+**What remains, and is given up.** Starting a writer with such files still deploys their other differences, such as a weaker guard or a further query.
+No fix is possible. In one run, an operator edits the files and restarts a writer, which must deploy them. In another, a copy or an image build puts an older, never reported release with
+the same bytes there. The writer's files, their times and the log are equal in both runs, so any rule that refuses the second also refuses the documented edit.
 
-**Rejected.** File times cannot order releases: copies, image builds and clock offsets change them in both directions.
+The same holds for a writer that is [cut off from its start](N320-unobserved-deploy.md) and has a wrong clock. No message orders its start and the deploy. Once the nodes that saw the
+deploy have restarted, no monotonic clock does either. With its clock ahead, the writer then sees exactly what it sees if it started after the deploy, with an edit.
+
+**Rejected.** File times cannot order releases: copies, image builds and clock offsets change them in both directions. Relaying the age of the last deploy
+would cover a wrong clock only while the deploying writer runs, and a delayed message would make a writer with a correct clock ignore an edit.
 
 **Tests.** `deploys::keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory`,
 `keep_a_deploy_when_a_standby_restarts_with_its_never_deployed_directory`, `remove_a_guard_only_through_the_api` and
