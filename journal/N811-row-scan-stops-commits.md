@@ -17,13 +17,25 @@ scanning server's reserve, as do those that it missed while it was down.
 **Failed attempt.** With only the readiness change, commits still stopped for 8 s. For one retention period after a refusal, the leader
 waits even for a single full server that is reclaiming space.
 
-**What remains.** Commits wait for the scans during a bulk load (3 to 6 s each on disks of 1.5 GB), and when two servers start together.
-Only a scan distinguishes inserts from overwrites, and admitting unmeasured overwrites restores N670, whose stop is permanent.
-An estimate of the overwritten keys that is kept with each block could replace the scan. None was built.
+**Second fix,** for bulk loads and simultaneous starts. Admitting unmeasured overwrites would restore N670, whose stop is permanent. So a server keeps a sample of up to
+8,192 puts of each large stream, weighted by their size. A later change of a sampled key counts as garbage. The sampling runs beside the compaction, and
+reads only new blocks. While the garbage is below a sixteenth, and would stay below an eighth if all unsampled bytes were garbage, a merge would write nothing. The
+stream then needs no scan and no space for its rows. [A restart keeps that result](N840-ready-without-available-bytes.md).
 
-**Result.** With 872 MB of rows on disks of 1.5 GB, a rolling restart stopped commits for 6.9 s before the fix. Now no gap exceeds 1.5 s (two runs).
+Scans also no longer count the encoded positions of changes as garbage. After a gap these take 8 bytes, which made a load of small rows look overwritten.
 
-**Tests.** `commit_after_each_step_of_a_rolling_restart_with_half_full_disks`, which fails without either part of the fix, and the expected failure
-`keep_committing_while_a_bulk_load_fills_half_of_the_disks`, both in `crates/primary`.
+**Why that is safe.** It changes only when commits wait and whether a merge is worth writing. Commits waited for garbage above an eighth before, and still do.
 
-**Cost.** Such a server becomes ready one scan later: after about 5 s instead of 0.3 s in those runs.
+**Rejected.** A count of distinct keys per block: 200 overwritten rows can be most of a stream's bytes, and it would change the format of the data files.
+
+**What remains.** A large stream of which over a sixteenth is overwritten still needs the scans. Commits wait for them once its rows are nearly as large as the free space,
+which is just below the limit of [N103](N103-full-disks-never-compact.md). They also wait while two servers without `stream-statistics` sample a stream, as after an upgrade.
+
+**Result** of the first fix. With 872 MB of rows on disks of 1.5 GB, a rolling restart stopped commits for 6.9 s before the fix. Now no gap exceeds 1.5 s (two runs).
+
+**Tests.** `commit_after_each_step_of_a_rolling_restart_with_half_full_disks` and `keep_committing_while_a_bulk_load_fills_half_of_the_disks` in `crates/primary`;
+`estimate_the_garbage_of_overwrites_and_deletes_of_any_size` and `write_nothing_for_small_rows_whose_positions_take_an_eighth_of_their_parts` in `crates/log`.
+The expected failure is `keep_committing_while_two_servers_without_statistics_sample_a_stream`.
+
+**Cost.** Such a server becomes ready one scan later: after about 5 s instead of 0.3 s in those runs. Once the free space is below twice a large stream's size, the server reads each
+of its blocks once more, and keeps about 400 kB for it.

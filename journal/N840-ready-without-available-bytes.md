@@ -5,8 +5,17 @@
 **Symptom.** One stream took 43% of the disks, and another was overwritten at 10 MB/s with a retention of 5 s. In 5 of 6 rolling restarts, commits
 stopped for 7 to 17 s.
 
-**Cause.** A server becomes ready when its startup scan ends, even without available bytes. A second scan then delays its compaction.
+**Cause.** A start forgot all that the server knew about its streams. So it scanned the large one twice, to measure its rows and to examine it for a merge,
+and compacted nothing meanwhile. It became ready between the two scans, when the overwrites had used its available bytes.
 
-**Fix.** None was attempted. In two runs, one server also stayed at 70 MB free while its peers had at least 250 MB, which was not examined.
+**Fix.** The file `stream-statistics` keeps both results for the large streams, so a start needs neither scan. An entry holds while its stream has the
+same snapshot and no fewer bytes of parts. The server that stayed at 70 MB free in two runs matches [N926](N926-measurements-starve-compaction.md).
 
-**Test.** It has no expected failure of its own. That of N811 shows commits that wait for a scan.
+**Why it is safe.** The values decide only when commits wait and when a merge starts, and they are those that the server had before it stopped. A missing or
+corrupt file counts as empty. Older programs ignore it.
+
+**Rejected.** Withholding readiness until bytes are available. A server with a smaller disk would then block a rolling restart for good.
+
+**Test.** `keep_committing_when_all_servers_restart_with_half_full_disks_and_overwrites` in `crates/primary`.
+
+**Cost.** One small file, written after each scan of a large stream. The first start after an upgrade still reads those streams twice.

@@ -101,7 +101,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | L3 | fixed | [a rename in a deploy loses the stored values](L3-rename-loses-values.md) |
 | L4 | fixed | [a slot that changes during a snapshot skips commits](L4-slot-changed-during-snapshot.md) |
 | L5 | fixed | [a delayed append committed parts that no server had](L5-delayed-append.md) |
-| L6 | **partly fixed** | [a retried failover discards commits twice](L6-retried-failover.md) |
+| L6 | **partly fixed**, the rest **given up** | [a retried failover discards commits twice](L6-retried-failover.md) |
 | L7 | fixed | [a reused idempotency key drops a write](L7-reused-idempotency-key.md) |
 | L8 | fixed | [unnoticed corruption of an idle stream](L8-latent-corruption.md) |
 | L9 | fixed | [two voters without their volumes discarded commits](L9-two-empty-voters.md) |
@@ -113,7 +113,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | X1 | **partly fixed** | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
 | X2 | fixed | [a malformed guard annotation was ignored](X2-ignored-guard-annotation.md) |
 | X3 | fixed | [a guard that always had a row was accepted](X3-guard-with-constant-row.md) |
-| X4 | **partly fixed** | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
+| X4 | **partly fixed**, the rest **given up** | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
 | X5 | fixed | [catalog queries call functions of other roles](X5-catalog-queries-call-user-functions.md) |
 | X6 | fixed | [a revoked member passes an outdated guard](X6-outdated-guard.md) |
 | X7 | fixed | [a removed signing key keeps its access](X7-removed-signing-key.md) |
@@ -490,11 +490,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N824 | fixed | [the time of a replication origin confirms a lost commit](N824-origin-time-confirms-a-lost-commit.md) |
 | N825 | fixed | [a replicated commit sets `now()` to the clock of its origin](N825-origin-time-moves-now.md) |
 | N826 | **open** | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
-| N840 | **open** | [a rolling restart under fast overwrites stops commits](N840-ready-without-available-bytes.md) |
+| N840 | fixed | [a rolling restart under fast overwrites stops commits](N840-ready-without-available-bytes.md) |
 | N845 | fixed | [a deploy set `now()` to the clock of a replication origin](N845-deploy-takes-the-origins-clock.md) |
 | N846 | fixed | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
 | N847 | fixed | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
+| N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
+| N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |
 
 ### Without a number
 

@@ -10,9 +10,14 @@ use std::sync::Arc;
 
 use livejoin_data::StreamId;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::data_file::{Block, BlockContent, DataFile};
 use super::row_measurement::MeasuredRows;
+use crate::LogConfig;
+
+/// Bounds the streams whose samples and statistics are kept.
+const LARGE_STREAM_COUNT_MAX: u64 = 16;
 
 #[derive(Default)]
 pub struct StreamBlocks {
@@ -22,12 +27,13 @@ pub struct StreamBlocks {
     /// The stored size of `part_blocks`.
     pub part_bytes: u64,
     pub examination: Examination,
-    /// The newest measurement since the start.
+    /// The newest measurement. A restart keeps only that of a large stream.
     pub measured_rows: MeasuredRows,
 }
 
-/// What the last merge of a stream has measured. Lost at a restart, after which the first expired change repeats it.
-#[derive(Clone, Copy, Default)]
+/// What the last merge of a stream has measured. Unless the stream is large, it is lost at a restart, after which the first
+/// expired change repeats it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Examination {
     /// The stored size of the expired `part_blocks` in which it has found too little garbage.
     pub dense_bytes: u64,
@@ -187,6 +193,11 @@ impl BlockIndex {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.files.values().map(|usage| usage.size_bytes).sum()
+    }
+
+    /// Returns the stored size from which a stream is large.
+    pub fn get_large_stream_bytes(&self, config: &LogConfig) -> u64 {
+        (self.get_size_bytes() / LARGE_STREAM_COUNT_MAX).max(config.get_large_stream_bytes_min())
     }
 
     pub fn get_staged_bytes(&self) -> u64 {

@@ -126,19 +126,30 @@ impl DroppedTables {
 }
 
 impl Storage {
-    /// Merges go first, since they kill blocks that a relocation would copy, unless a third of all bytes is dead.
+    /// Measurements and rewrites alternate, since a stream can grow so fast that a measurement is always due.
     pub(super) fn plan_compaction(&mut self, state: &ReplicatedState) -> Option<Compaction> {
-        let (dead_bytes, size_bytes) = (self.blocks.get_dead_bytes(), self.blocks.get_size_bytes());
-        let is_wasteful = |divisor| dead_bytes > size_bytes / divisor + self.config.get_job_bytes();
-        let (is_urgent, is_due) = (is_wasteful(3), is_wasteful(5));
         if let Some(clearing) = self.plan_clearing(state) {
             return Some(clearing);
         }
-        if let Some(stream) = self.reserve.unmeasured_stream.take() {
-            let history = self.get_history(stream, 0, state.head.index);
-            let measurement = RowMeasurement::new(history, state.head.version, self.create_scan_context(state));
-            return Some(Compaction::Measure(measurement.into()));
+        if self.reserve.unmeasured_stream.is_none() || self.rewrite_job_credit > 0 {
+            let rewrite = self.plan_rewrite(state);
+            let is_awaiting_space = self.is_space_low() && !(self.space.is_measured() && self.dead_files.is_empty());
+            if rewrite.is_some() || is_awaiting_space || self.can_merge(state) {
+                return rewrite;
+            }
+            self.rewrite_job_credit = 0;
         }
+        let stream = self.reserve.unmeasured_stream.take()?;
+        let history = self.get_history(stream, 0, state.head.index);
+        let measurement = RowMeasurement::new(history, state.head.version, self.create_scan_context(state));
+        Some(Compaction::Measure(measurement.into()))
+    }
+
+    /// Merges go first, since they kill blocks that a relocation would copy, unless a third of all bytes is dead.
+    fn plan_rewrite(&mut self, state: &ReplicatedState) -> Option<Compaction> {
+        let (dead_bytes, size_bytes) = (self.blocks.get_dead_bytes(), self.blocks.get_size_bytes());
+        let is_wasteful = |divisor| dead_bytes > size_bytes / divisor + self.config.get_job_bytes();
+        let (is_urgent, is_due) = (is_wasteful(3), is_wasteful(5));
         if self.is_space_low() {
             return self.plan_at_low_space(state);
         }

@@ -103,3 +103,13 @@ impl StreamHistory {
         ChangeReader::new(&part.changes).take_while(move |change| Some(change.position) <= bound)
     }
 }
+
+/// Returns how many bytes the encoding of `position` takes beyond that of 0, which the rows of a snapshot have. They compress
+/// well, and are no reason for a merge.
+pub fn count_position_bytes(position: u64) -> usize {
+    count_varint_bytes(position) - count_varint_bytes(0)
+}
+
+pub fn count_varint_bytes(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}

@@ -208,6 +208,14 @@ mod tests {
     use crate::storage::StoredPart;
     use crate::storage::scratch::ScratchSpaces;
 
+    fn run_merge_job(disk: &MemoryDisk, history: StreamHistory, horizon_position: u64) -> MergeOutput {
+        let scratch = ScratchSpaces::default().create_space(0);
+        let context = ScanContext { timelines: Default::default(), scratch, step_bytes: 1 << 20 };
+        let horizon = RecordPoint { index: 1, version: Version::new(1, horizon_position), hash: 0 };
+        let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };
+        Merge::new(vec![history], context, target).run_job(disk).ok().unwrap()
+    }
+
     #[test]
     fn rewrite_a_stream_whose_blocks_a_repair_has_duplicated() {
         let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
@@ -220,12 +228,24 @@ mod tests {
             (0..copy_count).for_each(|_| builder.add_parts(stream, &parts));
             let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
             let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
-            let scratch = ScratchSpaces::default().create_space(0);
-            let context = ScanContext { timelines: Default::default(), scratch, step_bytes: 1 << 20 };
-            let horizon = RecordPoint { index: 1, version: Version::new(1, 1), hash: 0 };
-            let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };
-            let output = Merge::new(vec![history], context, target).run_job(&disk).ok().unwrap();
-            assert_eq!(output.builder.is_empty(), copy_count == 1);
+            assert_eq!(run_merge_job(&disk, history, 1).builder.is_empty(), copy_count == 1);
         }
+    }
+
+    #[test]
+    fn write_nothing_for_small_rows_whose_positions_take_an_eighth_of_their_parts() {
+        const POSITION: u64 = 1 << 50;
+        let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
+        let (mut random, mut changes) = (StdRng::seed_from_u64(1), Vec::new());
+        for key_number in 0..10_000_u64 {
+            let row: [u8; 20] = random.random();
+            append_change(&mut changes, Change { position: POSITION, key: &key_number.to_be_bytes(), row: Some(&row) });
+        }
+        let (disk, mut builder) = (MemoryDisk::default(), DataFileBuilder::default());
+        let part = StoredPart { record_index: 1, ordinal: 0, timeline: 1, checksum: 0, changes: changes.into() };
+        builder.add_parts(stream, &[part]);
+        let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
+        let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
+        assert!(run_merge_job(&disk, history, POSITION).builder.is_empty());
     }
 }

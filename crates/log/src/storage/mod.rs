@@ -15,7 +15,9 @@ mod history;
 mod identity;
 mod journal;
 mod key_index;
+mod key_sample;
 mod merge;
+mod optional_file;
 mod parts;
 mod quarantine;
 mod record_file;
@@ -23,10 +25,12 @@ mod replay;
 mod reserve;
 mod row_measurement;
 mod row_sizes;
+mod sampling;
 mod scans;
 mod scratch;
 mod scrubber;
 mod space;
+mod stream_statistics;
 mod watermark;
 
 use std::sync::Arc;
@@ -50,10 +54,12 @@ pub use parts::{PartStore, get_first_id_after};
 use quarantine::{Quarantine, release_quarantined_files};
 pub use replay::{open_for_rebuild, open_storage};
 use reserve::CompactionReserve;
+use sampling::Sampler;
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
 use scrubber::{Damage, Scrubber};
 use space::{DiskSpace, measure_free_bytes};
+use stream_statistics::StatisticsFile;
 
 use crate::consensus::{CleanStop, RecordLog, ReplicatedState, decode_inline_parts};
 use crate::disk::JobHandle;
@@ -97,12 +103,16 @@ pub struct Storage {
     /// Present while `is_flush_behind` holds.
     flush_behind_since: Option<Instant>,
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
+    /// The jobs that due merges and relocations may run before the next `RowMeasurement`: as many as measurements have taken.
+    rewrite_job_credit: u64,
     merge_candidates: MergeCandidates,
     pub dropped_tables: DroppedTables,
     /// When to examine all streams again, because space is low or a merge ran out of it.
     merge_retry_at: Option<Instant>,
     space: DiskSpace,
     reserve: CompactionReserve,
+    sampler: Sampler,
+    statistics_file: StatisticsFile,
     /// Whether `blocks` has changed since `reserve` was measured.
     is_reserve_outdated: bool,
     /// Whether `CompactionReserve::needs_first_measurement` has held ever since the start.
@@ -174,11 +184,12 @@ impl Storage {
         metrics: &LogMetrics,
         journal: Journal,
         parts: PartStore,
-        blocks: BlockIndex,
+        mut blocks: BlockIndex,
         next_file_number: u64,
     ) -> Result<Self, LogError> {
         let mut space = DiskSpace::default();
         space.free_bytes = measure_free_bytes(disk.get_file_system())?;
+        let statistics_file = StatisticsFile::restore_statistics(disk.get_file_system(), &mut blocks)?;
         let mut storage = Self {
             disk,
             config: config.clone(),
@@ -202,11 +213,14 @@ impl Storage {
             flush: None,
             flush_behind_since: None,
             compaction: None,
+            rewrite_job_credit: 0,
             merge_candidates: MergeCandidates::new(),
             dropped_tables: Default::default(),
             merge_retry_at: None,
             space,
             reserve: CompactionReserve::default(),
+            sampler: Sampler::default(),
+            statistics_file,
             is_reserve_outdated: true,
             is_startup_measurement_pending: true,
             first_unflushed_index: None,
@@ -288,7 +302,8 @@ impl Storage {
             self.reserve = CompactionReserve::default();
             self.is_reserve_outdated = true;
         } else if std::mem::take(&mut self.is_reserve_outdated) {
-            self.reserve = CompactionReserve::measure(&self.blocks, self.space.free_bytes);
+            let large_stream_bytes = self.blocks.get_large_stream_bytes(&self.config);
+            self.reserve = CompactionReserve::measure(&self.blocks, self.space.free_bytes, large_stream_bytes);
         }
         self.is_startup_measurement_pending &= self.reserve.needs_first_measurement;
     }
@@ -504,6 +519,7 @@ impl Storage {
             self.merge_retry_at.get_or_insert(now + MERGE_RETRY_INTERVAL);
         }
         self.flush_behind_since = self.is_flush_behind().then(|| self.flush_behind_since.unwrap_or(now));
+        self.finish_sampling_job(log)?;
         match JobHandle::take_result(&mut self.compaction) {
             Some(Ok(output)) => self.apply_compaction(output, now),
             Some(Err(failure)) => self.handle_job_error(log, failure)?,
@@ -542,9 +558,11 @@ impl Storage {
         }
         for (stream, examination) in examinations {
             self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination = examination);
+            self.note_statistics_change(stream);
         }
         if let Some((stream, rows)) = measurement {
             self.blocks.streams.entry(stream).and_modify(|blocks| blocks.measured_rows = rows);
+            self.note_statistics_change(stream);
         }
         if let Some(compaction) = continuation {
             self.start_compaction(compaction);
@@ -662,6 +680,8 @@ impl Storage {
             });
         }
         self.update_reserve();
+        self.start_sampling(log.get_state());
+        self.store_statistics();
         let is_held =
             self.get_available_bytes() == 0 && self.dead_files.iter().any(|(_, it)| Arc::strong_count(it) > 1);
         self.dead_files_held_since = is_held.then(|| self.dead_files_held_since.unwrap_or(now));
@@ -673,6 +693,10 @@ impl Storage {
     }
 
     fn start_compaction(&mut self, compaction: Compaction) {
+        self.rewrite_job_credit = match compaction {
+            Compaction::Measure(_) => self.rewrite_job_credit + 1,
+            _ => self.rewrite_job_credit.saturating_sub(1),
+        };
         let file_number = self.allocate_file_number();
         let reserved_bytes = self.get_flush_reserve_bytes();
         let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number, reserved_bytes);

@@ -5,12 +5,12 @@
 //!
 //! The output is estimated from the rows that a merge has examined. Those lag by the retention, so a stream that may have
 //! outgrown the free space is also measured at the head. Commits can be faster than that scan, so until it ends, all unmeasured
-//! bytes count as rows.
+//! bytes count as rows. A large stream needs neither while a sample shows that it has little garbage, as in a bulk load.
 
 use livejoin_data::StreamId;
 
 use super::block_index::{BlockIndex, StreamBlocks};
-use super::row_measurement::MeasuredRows;
+use super::row_measurement::{MeasuredRows, SamplingOutcome};
 
 /// At low space, a stream is merged once its unexamined parts exceed its size divided by this.
 const LOW_SPACE_MERGE_DIVISOR: u64 = 8;
@@ -20,6 +20,8 @@ const MERGE_ROUND_COUNT: u64 = 16;
 const GROWTH_DIVISOR: u64 = LOW_SPACE_MERGE_DIVISOR / 2;
 /// A stream is measured again once it has grown by its size divided by this.
 const MEASUREMENT_GROWTH_DIVISOR: u64 = 16;
+/// Likewise for a sampling, which should end before a measurement is due.
+const SAMPLING_GROWTH_DIVISOR: u64 = 2 * MEASUREMENT_GROWTH_DIVISOR;
 
 #[derive(Clone, Copy, Default)]
 pub struct CompactionReserve {
@@ -30,8 +32,29 @@ pub struct CompactionReserve {
     pub total_bytes: u64,
     /// The largest stream that needs a `RowMeasurement`.
     pub unmeasured_stream: Option<StreamId>,
-    /// Whether a stream that needs a `RowMeasurement` has had none since the start, so that all its bytes are reserved.
+    /// The largest stream that needs a sampling. Its `RowMeasurement` waits for the outcome.
+    pub unsampled_stream: Option<StreamId>,
+    /// Whether a stream that needs a `RowMeasurement` has had none since the start.
     pub needs_first_measurement: bool,
+}
+
+/// Returns whether a merge would write nothing, even if all bytes since the stream's sampling are garbage.
+fn has_little_garbage(blocks: &StreamBlocks) -> bool {
+    let stored_bytes = blocks.get_stored_bytes();
+    blocks.measured_rows.sampling_outcome == SamplingOutcome::LittleGarbage
+        && stored_bytes.saturating_sub(blocks.measured_rows.row_bytes) <= stored_bytes / LOW_SPACE_MERGE_DIVISOR
+}
+
+/// Like `needs_measurement`, but holds earlier, and only for a stream of `large_stream_bytes` without known garbage.
+fn needs_sampling(blocks: &StreamBlocks, free_bytes: u64, large_stream_bytes: u64) -> bool {
+    let MeasuredRows { stream_bytes, has_garbage, sampling_outcome, .. } = blocks.measured_rows;
+    if has_garbage || sampling_outcome == SamplingOutcome::Inconclusive {
+        return false;
+    }
+    let stored_bytes = blocks.get_stored_bytes();
+    stored_bytes >= large_stream_bytes
+        && stored_bytes.saturating_sub(stream_bytes) > stored_bytes / SAMPLING_GROWTH_DIVISOR
+        && free_bytes < 2 * stored_bytes
 }
 
 /// Returns whether the stream has grown since its last measurement, and a copy of all of it would soon not fit.
@@ -39,14 +62,18 @@ fn needs_measurement(blocks: &StreamBlocks, free_bytes: u64) -> bool {
     let stored_bytes = blocks.get_stored_bytes();
     stored_bytes.saturating_sub(blocks.measured_rows.stream_bytes) > stored_bytes / MEASUREMENT_GROWTH_DIVISOR
         && free_bytes < stored_bytes * 3 / 2
+        && !has_little_garbage(blocks)
 }
 
 /// Returns the expected output of the stream's merge.
 fn estimate_merge_bytes(blocks: &StreamBlocks, free_bytes: u64) -> u64 {
     let stored_bytes = blocks.get_stored_bytes();
     let unexamined_bytes = blocks.part_bytes.saturating_sub(blocks.examination.dense_bytes);
+    if has_little_garbage(blocks) {
+        return unexamined_bytes / GROWTH_DIVISOR;
+    }
     let examined_estimate = stored_bytes - unexamined_bytes + unexamined_bytes / GROWTH_DIVISOR;
-    let MeasuredRows { row_bytes, stream_bytes, has_garbage } = blocks.measured_rows;
+    let MeasuredRows { row_bytes, stream_bytes, has_garbage, .. } = blocks.measured_rows;
     let growth_bytes = stored_bytes.saturating_sub(stream_bytes);
     // If the measured rows already exceed `free_bytes`, waiting for the next measurement cannot make their merge fit.
     if needs_measurement(blocks, free_bytes) && row_bytes < free_bytes {
@@ -67,7 +94,10 @@ pub fn is_merge_due_at_low_space(blocks: &StreamBlocks, expired_bytes: u64) -> b
 impl CompactionReserve {
     /// Takes time proportional to the number of streams. A stream counts only until it is next examined, so its share delays
     /// commits for about one retention period at most, also if its merge does not fit.
-    pub fn measure(index: &BlockIndex, free_bytes: u64) -> Self {
+    pub fn measure(index: &BlockIndex, free_bytes: u64, large_stream_bytes: u64) -> Self {
+        let is_unsampled = |blocks: &StreamBlocks| needs_sampling(blocks, free_bytes, large_stream_bytes);
+        let unsampled_streams = index.streams.iter().filter(|(_, blocks)| is_unsampled(blocks));
+        let unsampled = unsampled_streams.map(|(stream, blocks)| (blocks.get_stored_bytes(), *stream)).max();
         let needs_space = |blocks: &StreamBlocks| {
             !blocks.examination.is_out_of_space && is_merge_due_at_low_space(blocks, blocks.part_bytes)
         };
@@ -78,8 +108,8 @@ impl CompactionReserve {
             stream_bytes = stream_bytes.max(estimate_merge_bytes(blocks, free_bytes));
             due_bytes += blocks.get_stored_bytes();
             if needs_measurement(blocks, free_bytes) {
-                unmeasured = unmeasured.max(Some((blocks.get_stored_bytes(), *stream)));
-                needs_first_measurement |= blocks.measured_rows.stream_bytes == 0;
+                unmeasured = unmeasured.max((!is_unsampled(blocks)).then(|| (blocks.get_stored_bytes(), *stream)));
+                needs_first_measurement |= !blocks.measured_rows.is_since_start;
             }
         }
         let file_bytes = index.files.values().map(|usage| usage.live_bytes).max().unwrap_or(0);
@@ -90,6 +120,7 @@ impl CompactionReserve {
             file_bytes,
             total_bytes: merge_bytes + file_bytes,
             unmeasured_stream,
+            unsampled_stream: unsampled.map(|(_, stream)| stream),
             needs_first_measurement,
         }
     }
@@ -101,7 +132,7 @@ mod tests {
 
     #[test]
     fn reserve_the_unmeasured_bytes_while_the_measured_rows_fit() {
-        let measured_rows = MeasuredRows { row_bytes: 260, stream_bytes: 280, has_garbage: false };
+        let measured_rows = MeasuredRows { row_bytes: 260, stream_bytes: 280, ..MeasuredRows::default() };
         let blocks = StreamBlocks { part_bytes: 400, measured_rows, ..StreamBlocks::default() };
         assert_eq!(estimate_merge_bytes(&blocks, 390), 260 + (400 - 280));
         assert_eq!(estimate_merge_bytes(&blocks, 250), 400 / GROWTH_DIVISOR);

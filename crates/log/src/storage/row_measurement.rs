@@ -2,6 +2,7 @@
 
 use livejoin_data::{StreamId, append_change};
 use livejoin_progress::Version;
+use serde::{Deserialize, Serialize};
 
 use super::data_file::{JobError, compress_block};
 use super::history::StreamHistory;
@@ -14,13 +15,27 @@ use crate::FileSystem;
 const SCRATCH_BYTES_FACTOR: u64 = 8;
 
 /// Stored sizes at the time of a measurement.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MeasuredRows {
     pub row_bytes: u64,
     /// Excludes the bytes that later merges have freed.
     pub stream_bytes: u64,
     /// See `RowTotals::has_garbage`.
     pub has_garbage: bool,
+    pub sampling_outcome: SamplingOutcome,
+    /// Whether this process has measured the sizes.
+    #[serde(skip)]
+    pub is_since_start: bool,
+}
+
+/// The result of the newest sampling since the last `RowMeasurement`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SamplingOutcome {
+    #[default]
+    Absent,
+    /// The sizes are those of the sampling.
+    LittleGarbage,
+    Inconclusive,
 }
 
 impl MeasuredRows {
@@ -86,7 +101,8 @@ impl RowMeasurement {
         reserved_bytes: u64,
     ) -> Result<Option<MeasuredRows>, JobError> {
         if measure_free_bytes(file_system)? < reserved_bytes + SCRATCH_BYTES_FACTOR * self.context.step_bytes as u64 {
-            return Ok(Some(MeasuredRows { stream_bytes: self.stream_bytes, ..MeasuredRows::default() }));
+            let stream_bytes = self.stream_bytes;
+            return Ok(Some(MeasuredRows { stream_bytes, is_since_start: true, ..MeasuredRows::default() }));
         }
         let mut step = self.context.start_step(file_system);
         if let Some(history) = self.history.take() {
@@ -98,6 +114,8 @@ impl RowMeasurement {
             row_bytes: self.totals.compressed_bytes.min(self.stream_bytes),
             stream_bytes: self.stream_bytes,
             has_garbage: self.totals.has_garbage(scan, self.stream_bytes),
+            sampling_outcome: SamplingOutcome::Absent,
+            is_since_start: true,
         }))
     }
 }

@@ -11,7 +11,7 @@ use livejoin_data::{Change, ChangeReader};
 use livejoin_progress::{TimelineHistory, Version};
 
 use super::data_file::{JobError, StoredPart};
-use super::history::StreamHistory;
+use super::history::{StreamHistory, count_position_bytes};
 use super::key_index::{ChangeRank, KeyIndex};
 use super::scratch::ScratchSpace;
 use crate::FileSystem;
@@ -88,6 +88,7 @@ pub struct RowScan {
     /// The position of the newest visible change. It is final before the first row is emitted.
     pub last_change_position: u64,
     /// The uncompressed size of the snapshot and of the parts up to the version, visible or not, once it is complete.
+    /// Excludes `count_position_bytes`.
     pub input_bytes: usize,
 }
 
@@ -169,6 +170,7 @@ impl RowScan {
             for Change { position, key, .. } in
                 self.history.list_visible_changes(&part, &step.context.timelines, self.as_of)
             {
+                self.input_bytes = self.input_bytes.saturating_sub(count_position_bytes(position));
                 self.last_change_position = self.last_change_position.max(position);
                 self.keys.add_change(key, ChangeRank { position, change_number: self.change_number });
                 self.change_number += 1;

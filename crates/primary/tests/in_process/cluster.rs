@@ -70,6 +70,8 @@ pub struct Cluster {
     pub disks: Vec<MemoryDisk>,
     /// Overrides `LogConfig::flush_bytes` for servers that start from now on.
     pub flush_bytes: Option<usize>,
+    /// Overrides `LogConfig::retention` for servers that start from now on.
+    pub retention: Option<Duration>,
     /// Applies to servers that start from now on.
     pub accepts_data_loss: bool,
     servers: Vec<LogServer>,
@@ -126,6 +128,7 @@ impl Cluster {
             is_server_paused: [false; SERVER_COUNT],
             is_primary_paused: [false; PRIMARY_COUNT],
             flush_bytes: None,
+            retention: None,
             accepts_data_loss: false,
             are_loads_withheld: false,
             are_responses_unwritten: false,
@@ -142,6 +145,7 @@ impl Cluster {
         let mut config =
             LogConfig::new(LogTopology { servers: self.config.log_servers.clone(), shard_count: 4 }, index);
         config.flush_bytes = self.flush_bytes.unwrap_or(config.flush_bytes);
+        config.retention = self.retention.unwrap_or(config.retention);
         config.accepts_data_loss = self.accepts_data_loss;
         let metrics = LogMetrics::register(&mut Registry::default());
         LogServer::open(config, self.disks[index].clone(), metrics, &mut self.random).unwrap()

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use livejoin_log::FileSystem;
 use livejoin_primary::{Outcome, Precondition};
 use rand::distr::{Alphanumeric, SampleString};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update, get_outcome};
 use crate::stalls::create_large_operations;
@@ -156,8 +157,9 @@ fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
 const SCAN_JOB_DURATION: Duration = Duration::from_millis(20);
 
 /// Starts servers with disks of 26 MB and a small `flush_bytes`, so that a row scan takes hundreds of jobs.
-fn start_cluster_with_slow_scans() -> Cluster {
+fn start_cluster_with_slow_scans(retention: Option<Duration>) -> Cluster {
     let mut cluster = Cluster::start(2);
+    cluster.retention = retention;
     cluster.flush_bytes = Some(100_000);
     (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
     cluster.run_for(Duration::from_secs(3));
@@ -168,7 +170,17 @@ fn start_cluster_with_slow_scans() -> Cluster {
 /// Inserts a row of 20 kB in steps of `SCAN_JOB_DURATION`.
 fn insert_row_during_slow_scans(cluster: &mut Cluster, id: u64) -> Outcome {
     let title = Alphanumeric.sample_string(&mut cluster.random, 20_000);
-    let transaction = json!({"operations": [create_insert(id, 1), create_update(id, json!({"title": title}))]});
+    commit_during_slow_scans(cluster, &[create_insert(id, 1), create_update(id, json!({"title": title}))])
+}
+
+/// Replaces the 20 kB of a row in steps of `SCAN_JOB_DURATION`.
+fn overwrite_row_during_slow_scans(cluster: &mut Cluster, id: u64) -> Outcome {
+    let title = Alphanumeric.sample_string(&mut cluster.random, 20_000);
+    commit_during_slow_scans(cluster, &[create_update(id, json!({"title": title}))])
+}
+
+fn commit_during_slow_scans(cluster: &mut Cluster, operations: &[Value]) -> Outcome {
+    let transaction = json!({"operations": operations});
     let primary_index = cluster.wait_for_active();
     let request_id = cluster.submit_request(primary_index, create_commit(&transaction, Precondition::default()));
     cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| cluster.responses.contains_key(&request_id));
@@ -180,7 +192,7 @@ const HALF_DISK_ROW_COUNT: u64 = 650;
 
 #[test]
 fn commit_after_each_step_of_a_rolling_restart_with_half_full_disks() {
-    let mut cluster = start_cluster_with_slow_scans();
+    let mut cluster = start_cluster_with_slow_scans(None);
     cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
     for id in 0..HALF_DISK_ROW_COUNT {
         insert_row_during_slow_scans(&mut cluster, id).unwrap();
@@ -190,8 +202,11 @@ fn commit_after_each_step_of_a_rolling_restart_with_half_full_disks() {
     cluster.run_for(Duration::from_secs(100));
     let mut next_id = HALF_DISK_ROW_COUNT;
     for index in 0..SERVER_COUNT {
+        // As after an upgrade, so that the server must read the stream.
+        cluster.disks[index].remove_file("stream-statistics").unwrap();
         cluster.restart_server(index);
         (0..50).for_each(|_| cluster.run_step(SCAN_JOB_DURATION));
+        assert!(!cluster.is_server_ready(index), "server {index} is ready before it has measured the stream");
         for should_await_readiness in [false, true] {
             cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| {
                 !should_await_readiness || cluster.is_server_ready(index)
@@ -204,14 +219,77 @@ fn commit_after_each_step_of_a_rolling_restart_with_half_full_disks() {
 }
 
 #[test]
-#[should_panic(expected = "N811: a bulk load is refused while the servers scan its stream")]
 fn keep_committing_while_a_bulk_load_fills_half_of_the_disks() {
-    let mut cluster = start_cluster_with_slow_scans();
-    for id in 0..HALF_DISK_ROW_COUNT {
-        let outcome = insert_row_during_slow_scans(&mut cluster, id);
-        assert!(
-            outcome.is_ok(),
-            "N811: a bulk load is refused while the servers scan its stream: row {id}: {outcome:?}"
-        );
+    // With the shorter retention, merges examine the stream during the load.
+    for retention in [None, Some(Duration::from_secs(2))] {
+        let mut cluster = start_cluster_with_slow_scans(retention);
+        for id in 0..HALF_DISK_ROW_COUNT + 200 {
+            let start_time = cluster.network.now;
+            let outcome = insert_row_during_slow_scans(&mut cluster, id);
+            let duration = cluster.network.now - start_time;
+            assert!(outcome.is_ok() && duration < Duration::from_secs(1), "row {id}: {outcome:?} after {duration:?}");
+        }
     }
+}
+
+/// The other servers have space, so commits do not wait for the scans of the first one.
+#[test]
+fn compact_a_stream_that_grows_faster_than_one_server_measures_it() {
+    let mut cluster = start_cluster_with_slow_scans(Some(Duration::from_secs(25)));
+    cluster.disks[1..].iter().for_each(|disk| disk.set_capacity(None));
+    cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    // Together they exceed the disk.
+    for commit_index in 0..2000 {
+        overwrite_row_during_slow_scans(&mut cluster, 1).unwrap();
+        let used_bytes = cluster.disks[0].get_used_bytes();
+        assert!(used_bytes < 24_000_000, "commit {commit_index}: used_bytes={used_bytes}");
+    }
+}
+
+#[test]
+fn keep_committing_when_all_servers_restart_with_half_full_disks_and_overwrites() {
+    const OVERWRITTEN_ID: u64 = HALF_DISK_ROW_COUNT;
+    let mut cluster = start_cluster_with_slow_scans(Some(Duration::from_secs(2)));
+    for id in 0..HALF_DISK_ROW_COUNT {
+        insert_row_during_slow_scans(&mut cluster, id).unwrap();
+    }
+    cluster.run_for(Duration::from_secs(60));
+    cluster.commit_operations(&[create_insert(OVERWRITTEN_ID, 2)]).unwrap();
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| cluster.find_leader().is_some());
+    (0..75).for_each(|_| cluster.run_step(SCAN_JOB_DURATION));
+    for commit_index in 0..300 {
+        let start_time = cluster.network.now;
+        let outcome = overwrite_row_during_slow_scans(&mut cluster, OVERWRITTEN_ID);
+        let duration = cluster.network.now - start_time;
+        assert!(
+            outcome.is_ok() && duration < Duration::from_secs(1),
+            "commit {commit_index}: {outcome:?} after {duration:?}"
+        );
+        // One retention period of overwrites takes under 1 MB.
+        let used_bytes = cluster.disks[0].get_used_bytes();
+        assert!(used_bytes < 16_000_000, "commit {commit_index}: used_bytes={used_bytes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N811: commits wait while two servers read a large stream")]
+fn keep_committing_while_two_servers_without_statistics_sample_a_stream() {
+    let mut cluster = start_cluster_with_slow_scans(None);
+    for id in 0..HALF_DISK_ROW_COUNT {
+        insert_row_during_slow_scans(&mut cluster, id).unwrap();
+    }
+    for index in 0..2 {
+        cluster.disks[index].remove_file("stream-statistics").unwrap();
+        cluster.restart_server(index);
+    }
+    // Each step runs one job of the sampling, so these make it outlast the timeout of a request.
+    let slow_job_duration = 4 * SCAN_JOB_DURATION;
+    (0..40).for_each(|_| cluster.run_step(slow_job_duration));
+    let primary_index = cluster.wait_for_active();
+    let request_id =
+        cluster.submit_request(primary_index, create_commit(&json!({"operations": []}), Precondition::default()));
+    cluster.run_steps_until(slow_job_duration, |cluster| cluster.responses.contains_key(&request_id));
+    let outcome = get_outcome(cluster.wait_for_response(request_id));
+    assert!(outcome.is_ok(), "N811: commits wait while two servers read a large stream: {outcome:?}");
 }
