@@ -9,103 +9,16 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{Attestation, STALENESS_THRESHOLD, UpstreamState};
 use livejoin_protocol::client::StaleCause;
+use livejoin_protocol::writer_clock::WriterClock;
 
 /// A subscription that lags by this much is suspended, in time for the others to stay below `STALENESS_THRESHOLD`.
 /// A stale connection is current again below it. It exceeds the sum of the heartbeat intervals on the path.
 pub(crate) const LAG_THRESHOLD: Duration = Duration::from_millis(1500);
 
-/// The transit time of an attestation is measured against the fastest one of this period. A longer period would detect
-/// a constant queueing delay for longer, and would report a step of the writer's clock as a delay for longer.
-const CLOCK_WINDOW: Duration = Duration::from_secs(60);
-
 /// A guard grants no new access at a version that may lack a commit of this age. It exceeds a failover of any node.
 pub(crate) const GUARD_AGE_MAX: Duration = Duration::from_secs(30);
 
 const CHECKPOINT_RETENTION: Duration = GUARD_AGE_MAX;
-
-/// A doubtful offset is replaced once attestations have arrived for this long without their delay falling by
-/// `DELAY_TOLERANCE`. The delay is constant after a step of a clock, and falls while a backlog is relayed.
-const CALIBRATION_PERIOD: Duration = Duration::from_secs(1);
-const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
-
-/// After this long without an attestation, the offset is doubtful: the writer's clock may have stopped meanwhile.
-/// A shorter interval may be the start of a constant delay on the links, which must be reported.
-const RECALIBRATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The most that the interval between two attestations adds to `ClockSample::observed_duration`.
-const SAMPLE_INTERVAL_MAX: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy)]
-struct ClockSample {
-    sent_at_ms: u64,
-    /// The latest local time that can correspond to `sent_at_ms`.
-    upper_bound: Instant,
-    /// For how long attestations had been arriving. It excludes pauses and outages, so that they expire no sample.
-    observed_duration: Duration,
-}
-
-impl ClockSample {
-    fn extrapolate_time(&self, sent_at_ms: u64) -> Instant {
-        self.upper_bound + Duration::from_millis(sent_at_ms - self.sent_at_ms)
-    }
-}
-
-/// Converts times of the writer's clock in one epoch, whose offset from the gateway's clock is unknown.
-#[derive(Default)]
-struct WriterClock {
-    /// The attestations of `CLOCK_WINDOW`. Each one was slower than those before it, so the first one gives the best bound
-    /// for a later attestation.
-    samples: VecDeque<ClockSample>,
-    /// Whether the offset is doubtful, because `samples` may overstate the delay.
-    is_calibrating: bool,
-    /// The sample at which the current `CALIBRATION_PERIOD` began.
-    calibration_start: Option<ClockSample>,
-    /// The part of the current `CALIBRATION_PERIOD` that elapsed in earlier epochs.
-    inherited_duration: Duration,
-}
-
-impl WriterClock {
-    /// Returns the next epoch's clock, which assumes, until it is calibrated, that the epoch began at `started_at`.
-    /// It continues an unfinished calibration, so that the gaps between short epochs do not accumulate as delay.
-    fn create_successor(&self, started_at: Instant) -> Self {
-        let calibration = self.calibration_start.zip(self.samples.back()).filter(|_| self.is_calibrating);
-        let inherited_duration =
-            calibration.map_or(Duration::ZERO, |(start, last)| self.compute_calibration_duration(start, *last));
-        let sample = ClockSample { sent_at_ms: 0, upper_bound: started_at, observed_duration: Duration::ZERO };
-        Self { samples: [sample].into(), is_calibrating: true, calibration_start: None, inherited_duration }
-    }
-
-    fn compute_calibration_duration(&self, start: ClockSample, end: ClockSample) -> Duration {
-        self.inherited_duration + (end.observed_duration - start.observed_duration)
-    }
-
-    /// Returns the local time of `sent_at_ms`, which is above that of every earlier call and not after `upper_bound`.
-    fn convert_time(&mut self, sent_at_ms: u64, upper_bound: Instant) -> Instant {
-        let observed_duration = self.samples.back().map_or(Duration::ZERO, |last| {
-            let interval =
-                last.extrapolate_time(sent_at_ms).min(upper_bound).saturating_duration_since(last.upper_bound);
-            last.observed_duration + interval.min(SAMPLE_INTERVAL_MAX)
-        });
-        let sample = ClockSample { sent_at_ms, upper_bound, observed_duration };
-        while self.samples.pop_front_if(|first| first.observed_duration + CLOCK_WINDOW < observed_duration).is_some() {}
-        while self.samples.pop_back_if(|last| last.extrapolate_time(sent_at_ms) >= upper_bound).is_some() {}
-        self.samples.push_back(sample);
-        if self.is_calibrating {
-            self.calibrate_offset(sample);
-        }
-        self.samples[0].extrapolate_time(sent_at_ms)
-    }
-
-    fn calibrate_offset(&mut self, sample: ClockSample) {
-        let start = *self.calibration_start.get_or_insert(sample);
-        if start.extrapolate_time(sample.sent_at_ms) > sample.upper_bound + DELAY_TOLERANCE {
-            (self.calibration_start, self.inherited_duration) = (Some(sample), Duration::ZERO);
-        } else if self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD {
-            self.samples.retain(|other| other.sent_at_ms > start.sent_at_ms);
-            self.is_calibrating = false;
-        }
-    }
-}
 
 /// `version` includes every commit that the upstream had at `time`.
 #[derive(Clone, Copy)]
@@ -114,15 +27,8 @@ struct Checkpoint {
     version: Version,
 }
 
-struct ReceivedAttestation {
-    attestation: Attestation,
-    sent_at: Instant,
-    received_at: Instant,
-}
-
 #[derive(Default)]
 pub(crate) struct Freshness {
-    newest: Option<ReceivedAttestation>,
     clock: WriterClock,
     /// Ascending in time and in version. Those that precede the last by over `CHECKPOINT_RETENTION` are dropped.
     checkpoints: VecDeque<Checkpoint>,
@@ -130,25 +36,15 @@ pub(crate) struct Freshness {
 
 impl Freshness {
     pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
-        if let Some(ReceivedAttestation { attestation: newest, sent_at, received_at }) = &self.newest {
-            if (attestation.epoch, attestation.clock_id) == (newest.epoch, newest.clock_id) {
-                if attestation.sent_at_ms <= newest.sent_at_ms {
-                    return;
-                }
-                if now >= *received_at + RECALIBRATION_TIMEOUT {
-                    self.recalibrate_clock();
-                }
-            } else if attestation.epoch > newest.epoch || now >= *received_at + STALENESS_THRESHOLD {
-                // The epoch can be a lower one after a restore of the log. Its first attestation may have been queued since
-                // the previous epoch ended.
-                self.clock = self.clock.create_successor(*sent_at);
-            } else {
-                return;
-            }
+        // The epoch can be a lower one after a restore of the log.
+        if let Some(newest) = self.clock.get_newest_attestation()
+            && !newest.attestation.has_same_clock(&attestation)
+            && attestation.epoch <= newest.attestation.epoch
+            && now < newest.received_at + STALENESS_THRESHOLD
+        {
+            return;
         }
-        let Some(upper_bound) = now.checked_sub(Duration::from_millis(attestation.held_ms.into())) else { return };
-        let sent_at = self.clock.convert_time(attestation.sent_at_ms, upper_bound);
-        self.newest = Some(ReceivedAttestation { attestation, sent_at, received_at: now });
+        let Some(sent_at) = self.clock.record_attestation(attestation, now) else { return };
         if let UpstreamState::Reached { version, age_ms } = attestation.upstream
             && let Some(time) = sent_at.checked_sub(Duration::from_millis(age_ms.into()))
         {
@@ -156,10 +52,9 @@ impl Freshness {
         }
     }
 
-    /// Measures the offset of the writer's clock again. The previous offset applies meanwhile.
-    pub fn recalibrate_clock(&mut self) {
-        (self.clock.is_calibrating, self.clock.calibration_start) = (true, None);
-        self.clock.inherited_duration = Duration::ZERO;
+    /// As [`WriterClock::handle_pause`].
+    pub fn handle_pause(&mut self, paused_at: Instant) {
+        self.clock.handle_pause(paused_at);
     }
 
     fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
@@ -190,7 +85,8 @@ impl Freshness {
 
     /// Returns why engines that follow the log are behind.
     pub fn find_stale_cause(&self, now: Instant) -> StaleCause {
-        let Some(newest) = self.newest.as_ref().filter(|newest| now < newest.received_at + LAG_THRESHOLD / 2) else {
+        let newest = self.clock.get_newest_attestation();
+        let Some(newest) = newest.filter(|newest| now < newest.received_at + LAG_THRESHOLD / 2) else {
             return StaleCause::NoWriter;
         };
         match newest.attestation.upstream {
@@ -209,6 +105,8 @@ impl Freshness {
 
 #[cfg(test)]
 mod tests {
+    use livejoin_protocol::attestation::AttestationRelay;
+
     use super::*;
 
     /// Delivers an attestation of position 1 per entry: its epoch, `sent_at_ms`, `held_ms` and the local arrival time.
@@ -219,15 +117,16 @@ mod tests {
 
     /// As `compute_lags_ms`. The gateway detects its own pause before the arrival at `resumed_at_ms`.
     fn compute_lags_with_pause_ms(arrivals: &[(u64, u64, u32, u64)], resumed_at_ms: Option<u64>) -> Vec<u128> {
-        let (mut freshness, start) = (Freshness::default(), Instant::now() + CLOCK_WINDOW);
+        let (mut freshness, start) = (Freshness::default(), Instant::now() + Duration::from_secs(60));
         let version = Version::new(1, 1);
         let compute_lag_ms = |&(epoch, sent_at_ms, held_ms, arrival_ms): &(u64, u64, u32, u64)| {
             let now = start + Duration::from_millis(arrival_ms);
             if Some(arrival_ms) == resumed_at_ms {
-                freshness.recalibrate_clock();
+                freshness.handle_pause(start);
             }
             let upstream = UpstreamState::Reached { version, age_ms: 0 };
-            freshness.record_attestation(Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, upstream }, now);
+            let attestation = Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, queued_ms: 0, upstream };
+            freshness.record_attestation(attestation, now);
             (now - freshness.get_current_time(Some(version)).unwrap()).as_millis()
         };
         arrivals.iter().map(compute_lag_ms).collect()
@@ -299,11 +198,59 @@ mod tests {
         assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(35_500)), [0, 35_000, 35_000, 0]);
     }
 
+    /// Passes an attestation per entry through two relays: its epoch, `sent_at_ms`, and its arrival times at both. The gateway
+    /// starts after the first one. Returns the lag after each other one.
+    fn compute_lags_after_start_ms(arrivals: &[(u64, u64, [u64; 2])]) -> Vec<u128> {
+        let (mut freshness, start) = (Freshness::default(), Instant::now());
+        let mut relays = [AttestationRelay::default(), AttestationRelay::default()];
+        let version = Version::new(1, 1);
+        let mut lags_ms = Vec::new();
+        for (index, &(epoch, sent_at_ms, arrival_times_ms)) in arrivals.iter().enumerate() {
+            let upstream = UpstreamState::Reached { version, age_ms: 0 };
+            let mut attestation = Attestation { epoch, clock_id: 0, sent_at_ms, held_ms: 0, queued_ms: 0, upstream };
+            let times = arrival_times_ms.map(|time_ms| start + Duration::from_millis(time_ms));
+            for (relay, now) in relays.iter_mut().zip(times) {
+                relay.record_attestation(attestation, now);
+                attestation = relay.get_attestation(now).unwrap();
+            }
+            if index > 0 {
+                freshness.record_attestation(attestation, times[1]);
+                lags_ms.push((times[1] - freshness.get_current_time(Some(version)).unwrap()).as_millis());
+            }
+        }
+        lags_ms
+    }
+
     #[test]
-    #[should_panic(expected = "N798: the first attestation after a start counts as new")]
     fn keep_the_age_of_a_queued_attestation_after_a_start() {
-        let lags_ms = compute_lags_ms(&[(1, 200, 0, 45_000)]);
-        assert!(lags_ms[0] >= 44_800, "N798: the first attestation after a start counts as new");
+        for epoch in [1, 2] {
+            for is_log_server_paused in [false, true] {
+                let create_arrival = |(sent_at_ms, arrival_ms)| {
+                    (epoch, sent_at_ms, [if is_log_server_paused { arrival_ms } else { sent_at_ms }, arrival_ms])
+                };
+                let backlog = [(200, 45_000), (20_000, 45_100), (45_200, 45_200)].map(create_arrival);
+                let arrivals = [&[(1, 0, [0, 0])], &backlog[..]].concat();
+                assert_eq!(compute_lags_after_start_ms(&arrivals), [44_800, 25_100, 0]);
+            }
+        }
+    }
+
+    #[test]
+    fn trust_an_undelayed_attestation_after_a_start() {
+        assert_eq!(compute_lags_after_start_ms(&[(1, 0, [0, 0]), (1, 45_000, [45_000, 45_000])]), [0]);
+    }
+
+    #[test]
+    fn forget_a_step_of_the_writer_clock_after_a_start() {
+        let after_step = (1..=4).map(|index| (1, index * 500, [30_000 + index * 500; 2]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(after_step).collect();
+        assert_eq!(compute_lags_after_start_ms(&arrivals), [30_000, 30_000, 0, 0]);
+    }
+
+    #[test]
+    fn keep_the_age_of_a_first_attestation_that_was_queued_during_a_pause() {
+        let arrivals = [(1, 7000, 0, 45_000), (1, 52_100, 0, 45_100)];
+        assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(45_000)), [45_000, 0]);
     }
 
     #[test]

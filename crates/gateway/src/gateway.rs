@@ -396,10 +396,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
             self.services.upstream.handle_own_pause(now);
         }
-        if now >= self.next_tick_at + LAG_THRESHOLD {
-            // A pause cannot be told from a step of the own clock, which would count as a delay of every attestation.
-            self.services.freshness.recalibrate_clock();
-        }
+        self.report_pause_to_freshness(now);
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
         if self.context.is_some() || self.log_succession.can_choose_first_log() {
@@ -423,6 +420,13 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             let sockets =
                 self.connections.iter().filter(|(_, connection)| connection.kind == ConnectionKind::WebSocket);
             self.close_connections(sockets.map(|(id, _)| id).take(step).collect(), "the gateway is shutting down");
+        }
+    }
+
+    /// A pause cannot be told from a step of the own clock, which would count as a delay of every attestation.
+    fn report_pause_to_freshness(&mut self, now: Instant) {
+        if self.tick_count > 0 && now >= self.next_tick_at + LAG_THRESHOLD {
+            self.services.freshness.handle_pause(self.next_tick_at);
         }
     }
 
@@ -520,6 +524,8 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
                 ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
                 ViewResponse::Batch(batch) => {
                     if let Some(attestation) = batch.attestation {
+                        // After a pause, queued messages can precede the next tick.
+                        self.report_pause_to_freshness(environment.get_time());
                         self.services.freshness.record_attestation(attestation, environment.get_time());
                     }
                     self.services.upstream.handle_batch(environment, link, batch);

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 
+use crate::writer_clock::{ReceivedAttestation, WriterClock};
+
 /// A connection that is further behind the upstream than this is stale.
 pub const STALENESS_THRESHOLD: Duration = Duration::from_secs(2);
 
@@ -21,7 +23,16 @@ pub struct Attestation {
     pub sent_at_ms: u64,
     /// The total time for which relays have held this. It excludes the time on links.
     pub held_ms: u32,
+    /// The relays' estimate of the time in queues, which `held_ms` excludes. Only a node without an earlier attestation uses it.
+    pub queued_ms: u32,
     pub upstream: UpstreamState,
+}
+
+impl Attestation {
+    /// Returns whether the two values of `sent_at_ms` are comparable.
+    pub fn has_same_clock(&self, other: &Self) -> bool {
+        (self.epoch, self.clock_id) == (other.epoch, other.clock_id)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,23 +51,35 @@ pub enum UpstreamState {
 /// Holds the newest attestation that a node has received, for its own messages.
 #[derive(Default)]
 pub struct AttestationRelay {
-    newest: Option<(Attestation, Instant)>,
+    clock: WriterClock,
 }
 
 impl AttestationRelay {
-    /// An expired attestation is replaced by any other, because epochs restart after a restore of the log.
+    /// An expired attestation is replaced by that of any other clock, because epochs restart after a restore of the log.
     pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
         let is_newer = |held: Attestation| (attestation.epoch, attestation.sent_at_ms) > (held.epoch, held.sent_at_ms);
         if self.get_attestation(now).is_none_or(is_newer) {
-            self.newest = Some((attestation, now));
+            self.clock.record_attestation(attestation, now);
         }
+    }
+
+    /// As [`WriterClock::handle_pause`].
+    pub fn handle_pause(&mut self, paused_at: Instant) {
+        self.clock.handle_pause(paused_at);
     }
 
     /// Returns `None` once the newest attestation has been held for `STALENESS_THRESHOLD`.
     pub fn get_attestation(&self, now: Instant) -> Option<Attestation> {
-        let (attestation, received_at) = self.newest?;
-        let held = Duration::from_millis(attestation.held_ms.into()) + now.saturating_duration_since(received_at);
-        (held < STALENESS_THRESHOLD).then_some(Attestation { held_ms: held.as_millis() as u32, ..attestation })
+        let ReceivedAttestation { attestation, sent_at, received_at } = self.clock.get_newest_attestation()?;
+        let previously_held = Duration::from_millis(attestation.held_ms.into());
+        let held = previously_held + now.saturating_duration_since(received_at);
+        let queued = (received_at - sent_at).saturating_sub(previously_held);
+        let queued_ms = queued.as_millis().try_into().unwrap_or(u32::MAX);
+        (held < STALENESS_THRESHOLD).then_some(Attestation {
+            held_ms: held.as_millis() as u32,
+            queued_ms,
+            ..attestation
+        })
     }
 }
 
@@ -65,7 +88,7 @@ mod tests {
     use super::*;
 
     fn create_attestation(epoch: u64, sent_at_ms: u64, held_ms: u32) -> Attestation {
-        Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, upstream: UpstreamState::Loading }
+        Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, queued_ms: 0, upstream: UpstreamState::Loading }
     }
 
     #[test]
@@ -79,6 +102,15 @@ mod tests {
         assert_eq!(relay.get_attestation(get_time(1900)), None);
 
         relay.record_attestation(create_attestation(1, 0, 0), get_time(1900));
-        assert_eq!(relay.get_attestation(get_time(1900)), Some(create_attestation(1, 0, 0)));
+        let expected = Attestation { queued_ms: 2000, ..create_attestation(1, 0, 0) };
+        assert_eq!(relay.get_attestation(get_time(1900)), Some(expected));
+    }
+
+    #[test]
+    fn renew_no_expired_attestation_by_its_repetition() {
+        let (mut relay, start) = (AttestationRelay::default(), Instant::now());
+        relay.record_attestation(create_attestation(1, 500, 0), start);
+        relay.record_attestation(create_attestation(1, 500, 200), start + STALENESS_THRESHOLD);
+        assert_eq!(relay.get_attestation(start + STALENESS_THRESHOLD), None);
     }
 }

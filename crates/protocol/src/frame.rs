@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use crate::Message;
 
 /// Nodes with different versions refuse each other's links. Increment it with every change to a message.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 11;
 
 pub const FRAME_HEADER_BYTES: usize = 8;
 

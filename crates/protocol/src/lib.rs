@@ -14,6 +14,7 @@ pub mod record;
 pub mod replication;
 pub mod view;
 pub mod writer;
+pub mod writer_clock;
 
 use serde::{Deserialize, Serialize};
 

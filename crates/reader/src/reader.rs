@@ -8,7 +8,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
 use livejoin_progress::{Frontier, Frontiers, Version, VersionProof};
 use livejoin_protocol::Address;
-use livejoin_protocol::attestation::{Attestation, AttestationRelay};
+use livejoin_protocol::attestation::{Attestation, AttestationRelay, STALENESS_THRESHOLD};
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
 use livejoin_protocol::record::{LogState, RecordPoint};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -56,6 +56,8 @@ pub struct LogReader {
     pub(crate) events: VecDeque<ReaderEvent>,
     pub(crate) metrics: ReaderMetrics,
     attestations: AttestationRelay,
+    /// The time of the last `poll`, unless a pause since then has been reported to `attestations`.
+    polled_at: Option<Instant>,
     next_request_id: u64,
 }
 
@@ -75,6 +77,7 @@ impl LogReader {
             events: VecDeque::new(),
             metrics,
             attestations: AttestationRelay::default(),
+            polled_at: None,
             next_request_id: 0,
             config,
             is_undo_enabled: false,
@@ -318,6 +321,9 @@ impl LogReader {
         let now = environment.get_time();
         let batch = if let ReaderResponse::Batch(batch) = &response { Some(batch) } else { None };
         self.servers.record_message(server_index, link, batch, now);
+        if let Some(paused_at) = self.polled_at.take_if(|time| now >= *time + STALENESS_THRESHOLD) {
+            self.attestations.handle_pause(paused_at);
+        }
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
             ReaderResponse::Identity(identity) => {
@@ -375,6 +381,7 @@ impl LogReader {
 
     /// Sends what is due and returns when to call again. Call it also after following inputs or reading a snapshot.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.polled_at = Some(environment.get_time());
         self.check_servers(environment);
         self.open_feed(environment);
         // The healthy servers hold a new log, whose rows must not reach the inputs of the previous one.

@@ -198,8 +198,14 @@ impl Writer {
             servers.for_each(|server| self.store_parts(endpoint, epoch, self.in_flight.len() - 1, server));
         }
         for server in (0..self.topology.servers.len()).filter(|_| is_retry) {
-            let attestation =
-                Attestation { epoch, clock_id: 0, sent_at_ms: 0, held_ms: 0, upstream: UpstreamState::Loading };
+            let attestation = Attestation {
+                epoch,
+                clock_id: 0,
+                sent_at_ms: 0,
+                held_ms: 0,
+                queued_ms: 0,
+                upstream: UpstreamState::Loading,
+            };
             self.send_request(endpoint, server, WriterRequest::Heartbeat(attestation));
             (0..self.in_flight.len()).for_each(|index| self.store_parts(endpoint, epoch, index, server));
         }

@@ -247,6 +247,7 @@ impl Cluster {
             clock_id: 0,
             sent_at_ms: self.network.elapsed.as_millis() as u64,
             held_ms: 0,
+            queued_ms: 0,
             upstream,
         })
     }
