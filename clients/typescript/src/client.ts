@@ -23,6 +23,8 @@ import { VersionWaiters } from "./waiters.js";
 
 const CLOSED_RESULT: QueryResult = { status: "error", error: createClosedError(), retry: () => undefined };
 const SILENT_GATEWAY: Staleness = { cause: "disconnected", message: "the gateway has not answered since the tab woke" };
+/** The longest delay of a one-shot answer for a first result. A connection that needs longer is stale. */
+const ANSWER_DELAY_MAX_MS = 2_000;
 
 export interface ClientOptions {
   /** A gateway, such as `https://live.example.com`. Several are tried in turn, starting at a random one. */
@@ -132,6 +134,7 @@ export class LiveClient {
       if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
       throw new LiveError(answer.error.code, answer.error.message);
     }
+    if (this.#store.hasPostponedResult) await runAbortable(() => this.#waitForPostponedResults(), signal);
     // A gateway of an earlier release names no log.
     if (answer.log_tag !== undefined)
       this.#store.seenVersion.recordOneShotVersion({ log_tag: answer.log_tag, version: answer.version });
@@ -182,6 +185,21 @@ export class LiveClient {
     this.#connection?.close();
     this.#connection = undefined;
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
+  }
+
+  /** Each answer raises the version that a first result waits for, so without this wait polling could postpone it forever. */
+  #waitForPostponedResults(): Promise<void> {
+    return new Promise((resolve) => {
+      const finishWait = () => {
+        clearTimeout(timer);
+        removeListener();
+        resolve();
+      };
+      const timer = setTimeout(finishWait, ANSWER_DELAY_MAX_MS);
+      const removeListener = this.#listeners.add(() => {
+        if (!this.#store.hasPostponedResult) finishWait();
+      });
+    });
   }
 
   #connect(): void {

@@ -44,6 +44,8 @@ interface Subscription {
   hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
   /** Set while its first rows are not shown, or its request is not repeated, below this version of a one-shot answer. */
   minimumVersion?: Version;
+  /** Whether later one-shot answers have raised `minimumVersion` since its first rows arrived. */
+  isMinimumVersionRaised?: boolean;
   /** Whether the connection was below the version of a one-shot answer at its request. */
   wasRequestPremature?: boolean;
   /** Whether its request repeats one whose error may have been from below a one-shot answer. */
@@ -80,6 +82,12 @@ export class ResultStore {
   /** Whether results from before a disconnect await the answer to their resume. */
   get isResuming(): boolean {
     return this.listResumingIds().length > 0;
+  }
+
+  /** Whether a first result that the connection is advancing has had to wait for more than one one-shot answer. */
+  get hasPostponedResult(): boolean {
+    const isPostponed = ({ isMinimumVersionRaised, hold }: Subscription) => isMinimumVersionRaised && !hold;
+    return [...this.#subscriptionsById.values()].some(isPostponed);
   }
 
   /** Returns the version of each result that is suspended or not yet resumed. */
@@ -156,7 +164,13 @@ export class ResultStore {
     for (const subscription of this.#subscriptionsByKey.values()) {
       const { minimumVersion, hold } = subscription;
       if (!minimumVersion || hold || compareVersions(version, minimumVersion) < 0) continue;
+      if (subscription.rowSet && unreachedVersion) {
+        subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
+        subscription.isMinimumVersionRaised = true;
+        continue;
+      }
       subscription.minimumVersion = undefined;
+      subscription.isMinimumVersionRaised = false;
       subscription.isRequestDue = subscription.id === undefined;
       this.#publishRows(subscription);
     }
@@ -346,7 +360,7 @@ export class ResultStore {
 
 function dropRows(subscription: Subscription): void {
   subscription.rowSet = subscription.handle = subscription.hold = subscription.minimumVersion = undefined;
-  subscription.isRequestRepeated = false;
+  subscription.isRequestRepeated = subscription.isMinimumVersionRaised = false;
 }
 
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {

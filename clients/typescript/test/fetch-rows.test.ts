@@ -47,7 +47,7 @@ describe("the version of a fetchRows answer", () => {
     const { socket, results, fetchAtVersion } = await createTrailingClient();
     expect(await socket.takeMessages()).toEqual([{ type: "sync", version: [1, 20] }]);
     socket.emitUpdate([1, 15], buildChange(2, 5));
-    expect(await fetchAtVersion([1, 30])).toEqual({ log_tag: 7, version: [1, 20] });
+    expect(await fetchAtVersion([1, 20])).toEqual({ log_tag: 7, version: [1, 20] });
     expect(results).toEqual([{ status: "loading" }]);
     socket.emitUpdate([1, 20]);
     expect(results.slice(1)).toMatchObject([{ status: "live", rows: [{ value: 5 }] }]);
@@ -195,11 +195,50 @@ describe("the version of a fetchRows answer", () => {
     }
   });
 
-  test.fails("N722: delays a first result that already waits for a lower answer", async () => {
-    const { socket, results, fetchAtVersion } = await createTrailingClient();
-    await fetchAtVersion([1, 30]);
-    socket.emitUpdate([1, 20]);
-    expect(results).toEqual([{ status: "loading" }]);
+  describe("that follows another one", () => {
+    /** The first result of `second` has waited for [1, 20], and now waits for [1, 30]. */
+    async function postponeFirstResult() {
+      const fixture = await createTrailingClient();
+      await fixture.fetchAtVersion([1, 30]);
+      await fixture.socket.takeMessages();
+      fixture.socket.emitUpdate([1, 20]);
+      return fixture;
+    }
+
+    test("delays a first result that already waits for a lower answer", async () => {
+      const { socket, results } = await postponeFirstResult();
+      expect(results).toEqual([{ status: "loading" }]);
+      expect(await socket.takeMessages()).toEqual([{ type: "sync", version: [1, 30] }]);
+      socket.emitUpdate([1, 30], buildChange(2, 5));
+      expect(results.slice(1)).toMatchObject([{ status: "live", rows: [{ value: 5 }] }]);
+    });
+
+    test("is returned after a first result that polling has postponed", async () => {
+      const { socket, results, fetchAtVersion } = await postponeFirstResult();
+      const statusAtAnswer = fetchAtVersion([1, 40]).then(() => results.at(-1)?.status);
+      await vi.advanceTimersByTimeAsync(1_900);
+      socket.emitUpdate([1, 30]);
+      expect(await statusAtAnswer).toBe("live");
+    });
+
+    test("is returned after 2 s if the connection lags, and postpones the first result again", async () => {
+      const { socket, results, fetchAtVersion } = await postponeFirstResult();
+      await Promise.all([fetchAtVersion([1, 40]), vi.advanceTimersByTimeAsync(2_100)]);
+      socket.emitUpdate([1, 30]);
+      expect(results).toEqual([{ status: "loading" }]);
+      socket.emitUpdate([1, 40]);
+      expect(results.at(-1)?.status).toBe("live");
+    });
+
+    test.each(["suspension", "disconnect"])("does not wait for a first result after its %s", async (event) => {
+      const { socket, results, fetchAtVersion } = await postponeFirstResult();
+      const answer = fetchAtVersion([1, 40]);
+      await vi.advanceTimersByTimeAsync(100);
+      if (event === "disconnect") socket.emitEvent("close");
+      else socket.emitMessage({ type: "suspended", id: 2, cause: "query", message: "the query is behind" });
+      await answer;
+      expect(results).toEqual([{ status: "loading" }]);
+    });
   });
 
   test("delays no error of another log", async () => {
