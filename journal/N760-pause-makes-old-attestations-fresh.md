@@ -22,4 +22,4 @@ Two older tests expected one sample to set a new offset, and now supply a series
 
 **Cost and limits.** After a change of the writer or a step of the clock, staleness ends about 1 s later. A backlog that is relayed for 1 s at less than
 1.1 times the writer's rate passes for a step. A pause during which the machine's monotonic clock stops is not noticed.
-[N798](N798-first-attestation-counts-as-new.md) remains.
+[N798](N798-first-attestation-counts-as-new.md) is the case of a gateway that starts meanwhile.
