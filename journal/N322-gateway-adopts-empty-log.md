@@ -16,13 +16,17 @@ it changes only to a higher timeline, since a restore may have moved the log. `l
 
 **Second fix.** A starting gateway that reached none of its log servers still trusted the first engine. It now waits for them.
 
-**What remains.** While its log servers confirm no log, a running gateway adopts any log with a higher timeline. The log of a misconfigured machine has one
-after a rewind or `--accept-data-loss`. It then looks exactly like a restore to other addresses, which running gateways must follow.
+**Third fix.** While its log servers confirmed no log, a running gateway still adopted any log with a higher timeline, which a rewind or
+`--accept-data-loss` gives to the log of a misconfigured machine. A restore now stores its version with the application. Without a confirmation, a gateway
+changes only to a log that was restored, later than its current one by timeline or by time, or to a log that it has served before.
+
+**Limit.** A backup that is restored elsewhere with the cluster's secret, and whose engines join the cluster, is a restore to other addresses. Gateways follow it during an outage of the log.
 
 **Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` and
 `adopt_no_first_log_while_the_log_servers_are_unreachable` among the operations tests;
 `report_the_nodes_of_another_log` in `crates/monitor`; `adopt_a_first_log_only_if_the_log_servers_confirm_it` in `crates/gateway`.
-`refuse_the_forked_log_of_a_misconfigured_engine_during_an_outage_of_the_log` there is the expected failure.
+The third fix has `adopt_only_a_later_restore_during_an_outage_of_the_log` there, and
+`refuse_the_rewound_log_of_a_misconfigured_machine_during_an_outage_of_the_log` among the operations tests.
 
 **Cost.** A starting gateway that reaches at most one of several log servers does not become ready. It needs a restart with the new list for a new database at
 other addresses, and for a restore to other addresses while two of its old log servers still run.

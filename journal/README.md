@@ -349,7 +349,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
-| N322 | **partly fixed** | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
+| N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
 | N323 | fixed | [a log directory with only its watermark started as empty](N323-directory-with-only-a-watermark.md) |
 | N324 | fixed | [three empty voters created a log beside non-voters with data](N324-empty-voters-beside-non-voters.md) |
 | N340 | fixed | [a widened generated `varchar` or array stops its table](N340-widened-generated-text.md) |
@@ -445,7 +445,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N655 | **open** | [a burst of deltas during a first result is sent whole](N655-burst-behind-an-answer.md) |
 | N720 | fixed | [the delta behind a slow first result moved its view](N720-delta-behind-a-slow-answer.md) |
 | N721 | fixed | [a tab that did not read missed that a rewind had discarded its access](N721-blocked-tab-misses-a-rewound-grant.md) |
-| N722 | **open** | [a first result can be older than a second `fetchRows` answer](N722-first-result-below-a-second-answer.md) |
+| N722 | fixed | [a first result can be older than a second `fetchRows` answer](N722-first-result-below-a-second-answer.md) |
 | N725 | fixed | [each further tab raised the limit on a view's backlog](N725-small-answers-raise-the-backlog-limit.md) |
 | N726 | fixed | [the client ignored the answer to its `sync` during a resume](N726-ignored-sync-answer.md) |
 | N526 | fixed | [a value that a deploy had made unreadable stayed so after the rollback](N526-omitted-value-after-a-rollback.md) |
@@ -475,7 +475,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N724 | fixed | [an engine or primary never started at a round trip above 200 ms](N724-distant-engine-never-starts.md) |
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
-| N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
+| N798 | fixed | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
 | N800 | fixed | [a deposed primary attested old rows](N800-deposed-primary-attests-old-rows.md) |
 | N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |

@@ -204,6 +204,7 @@ impl Backup {
         let gap = PositionGap::create_after(writer.get_version(), environment.get_unix_time_us());
         let state = &mut application.writer_state;
         state.position_gaps.add_gap(PositionGap { start_position: self.version.position.max(1), ..gap });
+        state.restore_version = Some(gap.get_end_version());
         state.restart_number = get_restart_number(writer.get_epoch().expect("the writer holds an epoch"));
         let bytes = self.added_application.insert(application.encode().into());
         writer.add_deploy(environment, gap.end_position, bytes.clone());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
-use livejoin_progress::PositionGaps;
+use livejoin_progress::{PositionGaps, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::binder::COLLATION_MISMATCH_TEXT;
@@ -63,6 +63,9 @@ pub struct WriterState {
     /// The log's restart number at the newest of `position_gaps`.
     #[serde(default)]
     pub restart_number: u64,
+    /// The first served version of the restore that created the log, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore_version: Option<Version>,
 }
 
 /// Stored before a failover's fork. The failover has happened if the log has that fork.
@@ -94,6 +97,17 @@ struct EncodedApplication {
     writer_state: WriterState,
     schema: Arc<Schema>,
     queries_sql: String,
+}
+
+impl EncodedApplication {
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let body = match bytes.split_first() {
+            Some((1..=FORMAT_VERSION, body)) => body,
+            Some((&version, _)) => return Err(DecodeError::FormatVersion(version)),
+            None => return Err(DecodeError::Malformed("it has 0 bytes".to_owned())),
+        };
+        serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -206,14 +220,13 @@ impl Application {
     /// A stored query that this build refuses fails alone, with the queries that it guards: [`Self::get_query`] returns
     /// the cause.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let body = match bytes.split_first() {
-            Some((1..=FORMAT_VERSION, body)) => body,
-            Some((&version, _)) => return Err(DecodeError::FormatVersion(version)),
-            None => return Err(DecodeError::Malformed("it has 0 bytes".to_owned())),
-        };
-        let EncodedApplication { writer_state, schema, queries_sql } =
-            serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        let EncodedApplication { writer_state, schema, queries_sql } = EncodedApplication::decode(bytes)?;
         Ok(Self { writer_state, ..Self::compile_each_query(schema, &queries_sql)? })
+    }
+
+    /// Returns the `writer_state` of `decode(bytes)`, and compiles no query.
+    pub fn decode_writer_state(bytes: &[u8]) -> Result<WriterState, DecodeError> {
+        Ok(EncodedApplication::decode(bytes)?.writer_state)
     }
 
     pub fn get_schema(&self) -> &Arc<Schema> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::backup::commit_note;
 use crate::cluster::{Cluster, wait_until};
 use crate::run_test;
 
@@ -58,5 +59,30 @@ fn adopt_no_first_log_while_the_log_servers_are_unreachable() {
         cluster.stop_node("primary-1", Signal::KILL).await;
         tokio::time::sleep(Duration::from_secs(3)).await;
         assert!(!cluster.read_logs().contains("adopted a context"), "the gateway serves an unconfirmed log");
+    });
+}
+
+#[test]
+fn refuse_the_rewound_log_of_a_misconfigured_machine_during_an_outage_of_the_log() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-1", "engine-1", "gateway-1"]).await;
+        cluster.stop_node("primary-1", Signal::KILL).await;
+        cluster.stop_node("log-0", Signal::KILL).await;
+        std::fs::remove_dir_all(cluster.get_path("log-0")).unwrap();
+        cluster.single_log_name = Some("log-0");
+        cluster.start_nodes(&["log-0", "primary-0", "engine-0"]).await;
+        let position = commit_note(&cluster, 1).await.position;
+        cluster.run_command(&format!("rewind --position={position}")).await.unwrap();
+        for name in ["log-1", "log-2", "engine-1"] {
+            cluster.stop_node(name, Signal::KILL).await;
+        }
+
+        let count_lines = |text| cluster.read_logs().matches(text).count();
+        let initial_count = count_lines("too few of the servers");
+        let has_refused_twice = async || {
+            assert_eq!(count_lines("adopted a context"), 1, "the gateway serves the rewound log");
+            count_lines("too few of the servers") >= initial_count + 2
+        };
+        wait_until("the gateway refuses the engine of the rewound log", has_refused_twice).await;
     });
 }
