@@ -9,9 +9,11 @@ the gateway answered `rewound` for new commits, which survived.
 
 **Fix.** The request for the fork reaches the primary at once, which commits nothing until the fork is accepted.
 
-**What remains.** The commits before an engine has requested the fork: 1 or 2 in the reproduction, as before N581. A restarted primary cannot know of the lost rewind.
-A fix needs a gateway that answers `rewound` only while an engine confirms its history, which was not tried.
+**Second fix.** The commits before an engine had requested the fork still got `rewound`, since a restarted primary cannot know of the lost rewind. A gateway now
+answers `rewound` for a discarded version only while an engine that has read its newest fork follows the log. Until then it sends nothing on that
+connection, because an update would confirm the commit. If the commit survives, and the connection's own version is from the lost history, the gateway closes it with 1012.
 
-**Test.** `restored_disks::confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended` among the operations tests is the expected failure. No test covers the shorter wait.
+**Tests.** `restored_disks::confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended` among the operations tests;
+`neither_refuse_nor_confirm_a_commit_by_a_lost_rewind` and `report_a_discarded_commit_once_an_engine_confirms_the_rewind` in `crates/gateway`.
 
-**Cost.** None beyond that of N581.
+**Cost.** While no engine follows the log, a wait for a discarded version lasts until one does, or a one-shot query gets 503. Other connections are not delayed.

@@ -454,7 +454,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
 | N630 | fixed | [a second accepted loss repeated or lowered a recent timeline](N630-timeline-ahead-of-the-clock.md) |
 | N631 | fixed | [behind HAProxy, every keyless failover after the first was ignored](N631-caller-that-closes-with-a-reset.md) |
-| N632 | **partly fixed** | [a new commit gets `rewound` until a restored log forks](N632-new-commit-before-a-requested-fork.md) |
+| N632 | fixed | [a new commit gets `rewound` until a restored log forks](N632-new-commit-before-a-requested-fork.md) |
 | N633 | fixed | [a restore reported success although it had restored nothing](N633-restore-succeeds-without-records.md) |
 | N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |
 | N563 | **open** | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |

@@ -49,6 +49,10 @@ impl Connection {
             return Ok(());
         }
         self.announce_gaps(services);
+        if self.is_awaiting_history(services) {
+            return Ok(());
+        }
+        self.check_sync_history(services)?;
         loop {
             self.cancel_waits(&mut services.upstream);
             self.bind_one_shot_query(services)?;

@@ -13,6 +13,7 @@ mod staleness;
 mod stall;
 mod subscription;
 mod suspension;
+mod unconfirmed_history;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -20,6 +20,9 @@ impl Connection {
         self.authenticate_token(services, token)?;
         self.set_previous_version(services, request.previous);
         self.unbound_query = Some(Box::new(request));
+        if self.is_awaiting_history(services) {
+            return Ok(());
+        }
         self.bind_one_shot_query(services)
     }
 

@@ -89,6 +89,14 @@ impl Upstream {
         self.get_log_followed_time().is_some_and(|time| now < time + LAG_TIMEOUT)
     }
 
+    /// Returns whether an engine that has read the newest known fork currently follows the log.
+    pub fn is_history_confirmed(&self, now: Instant) -> bool {
+        let newest_fork = self.timelines.get_forks().last().copied();
+        self.links.values().any(|link| {
+            link.is_following_log && now < link.followed_log_at + LAG_TIMEOUT && link.context_version >= newest_fork
+        })
+    }
+
     /// Returns when the engine of any open link last reported that it follows the log.
     pub fn get_log_followed_time(&self) -> Option<Instant> {
         self.links.values().filter(|link| link.has_followed_log).map(|link| link.followed_log_at).max()

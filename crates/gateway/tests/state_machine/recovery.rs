@@ -270,6 +270,51 @@ fn report_a_commit_of_a_lost_timeline_as_rewound() {
     assert!(run_query(kept_version).is_ok());
 }
 
+/// Returns a cluster whose engines have lost the log after a rewind, a client of it, and a version that the rewind discarded.
+fn cut_off_engines_after_rewind() -> (Cluster, usize, Version) {
+    let mut cluster = Cluster::start();
+    let [kept_version, discarded_version] = [0; 2].map(|list_id| cluster.commit_change(list_id));
+    cluster.log.rewind_to(kept_version.position);
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.assert_current(client);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = true);
+    cluster.run_for_ms(300);
+    cluster.take_transcript(client);
+    (cluster, client, discarded_version)
+}
+
+#[test]
+fn report_a_discarded_commit_once_an_engine_confirms_the_rewind() {
+    let (mut cluster, client, version) = cut_off_engines_after_rewind();
+    cluster.send_message(client, ClientMessage::Sync { version });
+    cluster.run_for_ms(1500);
+    assert!(!cluster.take_transcript(client).contains("rewound"));
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = false);
+    cluster.commit_change(0);
+    cluster.run_for_ms(5);
+    assert!(cluster.take_transcript(client).starts_with(r#"{"type":"rewound""#));
+    cluster.assert_current(client);
+}
+
+#[test]
+fn neither_refuse_nor_confirm_a_commit_by_a_lost_rewind() {
+    let (mut cluster, client, version) = cut_off_engines_after_rewind();
+    cluster.send_message(client, ClientMessage::Sync { version });
+    let token = crate::harness::sign_token(serde_json::json!({"exp": 3600}));
+    let request = serde_json::json!({"query": "items", "params": {"list_id": 0}, "minimum_version": version});
+    let request = serde_json::from_str(&request.to_string()).unwrap();
+    let query = cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request)).unwrap();
+    cluster.run_for_ms(1500);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = false);
+    fork_restored_log(&mut cluster, Version::new(9, version.position));
+    cluster.run_for_ms(1500);
+    assert!(!cluster.take_transcript(client).contains("rewound"));
+    let expected = Termination::Reconnect("the log lacks the connection's version");
+    assert_eq!(cluster.clients[client].termination, Some(expected));
+    let outcome = cluster.gateway.get_transport_mut().terminations.remove(&query);
+    assert!(matches!(outcome, Some(Termination::Answered(_))), "{outcome:?}");
+}
+
 #[test]
 fn share_one_fetch_among_the_whole_resets_of_a_view() {
     let mut cluster = Cluster::start();

@@ -6,7 +6,7 @@ use livejoin_progress::Version;
 use rustix::process::Signal;
 
 use crate::backup::{commit_note, get_version, query_at_version};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, wait_until};
 use crate::run_test;
 
 const NODES: [&str; 6] = ["log-0", "log-1", "log-2", "primary-0", "engine-0", "gateway-0"];
@@ -98,8 +98,8 @@ fn reuse_no_version_of_a_lost_rewind() {
     });
 }
 
-/// The engine stays down, which extends the time until a reader requests the fork. The gateway answers 503 instead if it has
-/// been without an engine for too long, so that is accepted too.
+/// The engine starts after the commit, so no reader has requested the fork before it. The gateway answers 503 while it counts
+/// as cut off.
 #[test]
 fn confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended() {
     run_test(async {
@@ -114,9 +114,13 @@ fn confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended() {
         copy_log_directories(&cluster, ".copy", "");
         cluster.start_nodes(&NODES[..4]).await;
         get_version(&cluster).await;
-        match query_at_version(&cluster, commit_note(&cluster, 3).await).await {
-            409 => println!("expected failure N632: a new commit gets `rewound` until the restored log forks"),
-            status => assert_eq!(status, 503),
-        }
+        let version = commit_note(&cluster, 3).await;
+        cluster.spawn_node("engine-0");
+        let is_confirmed = async || {
+            let status = query_at_version(&cluster, version).await;
+            assert!([200, 503].contains(&status), "status {status} for the surviving version {version}");
+            status == 200
+        };
+        wait_until("the gateway confirms the commit", is_confirmed).await;
     });
 }
