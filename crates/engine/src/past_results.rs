@@ -20,7 +20,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::{HeldRows, LogReader, SnapshotId, SnapshotOutcome};
 use livejoin_sql::{Application, withdraw_routings};
-use livejoin_store::{BaseHandle, StoreError};
+use livejoin_store::{BaseHandle, BaseVersion, StoreError};
 
 use crate::bases::Bases;
 use crate::fetches::PendingFetch;
@@ -476,12 +476,15 @@ fn find_base(
     oldest: Version,
     through: Version,
 ) -> Option<(BaseHandle, HeldRows)> {
-    let (handle, timelines) = (bases.find_base(input, oldest, columns)?, &reader.get_log_state()?.timelines);
-    let base = handle.get_version();
+    let timelines = &reader.get_log_state()?.timelines;
+    if timelines.is_discarded(through) {
+        return None;
+    }
     // A rewind lowers `last_change_position` of a base that still holds the discarded changes.
-    let is_in_history = !timelines.is_discarded(base.version) && !timelines.is_discarded(through);
-    let rows = HeldRows { version: base.version, proof: base.proof.filter(|_| is_in_history)? };
-    Some((handle, rows))
+    let is_in_history = |base: &BaseVersion| base.proof.is_some() && !timelines.is_discarded(base.version);
+    let handle = bases.find_base(input, oldest, columns, is_in_history)?;
+    let base = handle.get_version();
+    Some((handle, HeldRows { version: base.version, proof: base.proof? }))
 }
 
 #[cfg(test)]
@@ -490,7 +493,7 @@ mod tests {
     use livejoin_disk::MemoryDisk;
     use livejoin_reader::ReaderConfig;
     use livejoin_sql::ApplicationSource;
-    use livejoin_store::{BaseVersion, Store, StoreConfig};
+    use livejoin_store::{Store, StoreConfig};
 
     use super::*;
 
@@ -650,7 +653,8 @@ mod tests {
         fn start_reads(&mut self, base_position: u64) -> Vec<SnapshotId> {
             self.results.start_reads(&mut self.reader, &self.application, None, &mut self.gateways);
             for read in self.results.reads.values_mut().filter(|read| read.version.position >= base_position) {
-                let bases = [(self.input, self.store.find_base(self.input, read.version, &[]).unwrap())].into();
+                let bases =
+                    [(self.input, self.store.find_base(self.input, read.version, &[], |_| true).unwrap())].into();
                 let dataflow = Dataflow::new(self.application.clone(), [0; 16], Limits::default());
                 let is_concurrent = read.is_concurrent;
                 *read =

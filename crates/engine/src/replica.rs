@@ -334,6 +334,10 @@ impl Replica {
         input: InputId,
         cause: InvalidationCause,
     ) {
+        // Resumes from below the fork read the surviving bases.
+        if let Some(bases) = self.bases.as_mut().filter(|_| cause == InvalidationCause::Rewind) {
+            bases.get_store_mut().retire_bases(input);
+        }
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };
         self.cancel_replacement(reader, input);

@@ -281,7 +281,6 @@ fn resume_across_the_copy_of_a_table_with_many_unmerged_changes() {
 }
 
 #[test]
-#[should_panic(expected = "N743: a rewind below the history expires a surviving token")]
 fn resume_from_below_a_rewind_that_exceeds_the_history() {
     let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
     simulation.tabs[0].offline_until = Duration::MAX;
@@ -297,7 +296,7 @@ fn resume_from_below_a_rewind_that_exceeds_the_history() {
     simulation.tabs[0].offline_until = Duration::ZERO;
     simulation.verify_convergence();
     let reset_counts = &simulation.tabs[0].statistics.reset_counts;
-    assert!(reset_counts.is_empty(), "N743: a rewind below the history expires a surviving token: {reset_counts:?}");
+    assert!(reset_counts.is_empty(), "a rewind below the history expires a surviving token: {reset_counts:?}");
 }
 
 #[test]

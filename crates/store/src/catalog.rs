@@ -186,14 +186,19 @@ impl Catalog {
         Some((entry.get_format(), entry.old_bases.iter().map(|old| &old.base).chain([&entry.base])))
     }
 
-    /// Returns the newest base of an adopted input with `columns` whose rows were current at or before `position`.
-    pub fn find_base(&self, input: InputId, position: u64, columns: &[usize]) -> Option<Base> {
+    /// Returns the newest base of an adopted input with `columns` for which `is_usable` holds.
+    pub fn find_base(
+        &self,
+        input: InputId,
+        columns: &[usize],
+        is_usable: impl Fn(&BaseVersion) -> bool,
+    ) -> Option<Base> {
         if let Some(entry) = self.empty_inputs.get(&input) {
-            let is_usable = entry.layout.is_some() && entry.version.last_change_position <= position;
+            let is_usable = entry.layout.is_some() && is_usable(&entry.version);
             return is_usable.then(|| Base { version: entry.version, layers: Layers::default() });
         }
         let (_, bases) = self.iter_bases(input).filter(|(format, _)| format.has_columns(columns))?;
-        bases.rev().find(|base| base.version.last_change_position <= position).cloned()
+        bases.rev().find(|base| is_usable(&base.version)).cloned()
     }
 
     /// Replaces the layers of the current base by others with the same rows.

@@ -1,11 +1,12 @@
-//! The bases that an input had before a deploy changed its columns. They serve only reads of past versions, and no later process.
+//! The bases that an input had before a deploy changed its columns, or before a rewind reloaded it. They serve only reads of
+//! past versions, and no later process.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use livejoin_data::InputId;
 
-use crate::catalog::Base;
+use crate::catalog::{Base, BaseVersion};
 use crate::layout::RowFormat;
 
 struct Generation {
@@ -29,10 +30,15 @@ impl RetiredBases {
         self.expirations.push_back((expires_at, input));
     }
 
-    /// Returns the newest base with `columns` whose rows were current at or before `position`.
-    pub fn find_base(&self, input: InputId, position: u64, columns: &[usize]) -> Option<Base> {
+    /// Returns the newest base with `columns` for which `is_usable` holds.
+    pub fn find_base(
+        &self,
+        input: InputId,
+        columns: &[usize],
+        is_usable: impl Fn(&BaseVersion) -> bool,
+    ) -> Option<Base> {
         let generations = self.generations.get(&input)?.iter().filter(|it| it.format.has_columns(columns));
-        generations.flat_map(|it| &it.bases).rfind(|base| base.version.last_change_position <= position).cloned()
+        generations.flat_map(|it| &it.bases).rfind(|base| is_usable(&base.version)).cloned()
     }
 
     pub fn get_next_expiration(&self) -> Option<Instant> {

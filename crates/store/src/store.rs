@@ -243,11 +243,18 @@ impl Store {
         self.transferred_at.filter(|_| self.reads.indexing_inputs.contains(&input) && !self.has_last_index_build_failed)
     }
 
-    /// Returns the newest base with `columns` whose `last_change_position` is at or below that of `version`. The caller
-    /// checks that this position of the base is also in the history of `version`.
-    pub fn find_base(&self, input: InputId, version: Version, columns: &[usize]) -> Option<BaseHandle> {
-        let base = self.catalog.find_base(input, version.position, columns);
-        let base = base.or_else(|| self.retired_bases.find_base(input, version.position, columns))?;
+    /// Returns the newest base with `columns` whose `last_change_position` is at or below that of `version`, and for which
+    /// `is_in_history` holds. That must check that no fork has discarded the base.
+    pub fn find_base(
+        &self,
+        input: InputId,
+        version: Version,
+        columns: &[usize],
+        is_in_history: impl Fn(&BaseVersion) -> bool,
+    ) -> Option<BaseHandle> {
+        let is_usable = |base: &BaseVersion| base.last_change_position <= version.position && is_in_history(base);
+        let base = self.catalog.find_base(input, columns, is_usable);
+        let base = base.or_else(|| self.retired_bases.find_base(input, columns, is_usable))?;
         Some(BaseHandle(Arc::new(base)))
     }
 

@@ -261,9 +261,15 @@ impl Bases {
         })
     }
 
-    /// Returns the newest base, current or old, with `columns` whose last change is at or below the position of `version`.
-    pub fn find_base(&self, input: InputId, version: Version, columns: &[usize]) -> Option<BaseHandle> {
-        self.store.find_base(input, version, columns)
+    /// As `Store::find_base`.
+    pub fn find_base(
+        &self,
+        input: InputId,
+        version: Version,
+        columns: &[usize],
+        is_in_history: impl Fn(&BaseVersion) -> bool,
+    ) -> Option<BaseHandle> {
+        self.store.find_base(input, version, columns, is_in_history)
     }
 
     pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
@@ -285,7 +291,7 @@ impl Bases {
         self.sorting_count += 1;
     }
 
-    /// For the load of a replacement, which affects no other state before `apply_replacement`.
+    /// For retiring bases, and for the load of a replacement, which affects no other state before `apply_replacement`.
     pub fn get_store_mut(&mut self) -> &mut Store {
         &mut self.store
     }

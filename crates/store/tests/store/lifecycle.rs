@@ -34,7 +34,7 @@ fn read_a_base_after_a_restart_without_writing_it_again() {
     let rows = driver.read_rows(driver.create_request(&layout.list_indexes()[0], 5, 100));
     assert_eq!(ChangeReader::new(&rows).count(), 10);
     assert_eq!(driver.config.metrics.written_bytes.get(), written_bytes);
-    let old_base = driver.store.find_base(driver.input, Version::new(1, 8), &[]).unwrap();
+    let old_base = driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap();
     assert_eq!(old_base.get_version(), create_version(1));
 }
 
@@ -127,7 +127,7 @@ fn keep_a_base_for_every_version_in_the_retention_and_one_per_interval() {
     for position in (10..1500).step_by(10) {
         driver.merge_changes(encode_items([5], &position.to_string()), position);
         let oldest_position = position.saturating_sub(retention.as_secs()).max(1);
-        let base = driver.store.find_base(driver.input, Version::new(1, oldest_position), &[]).unwrap();
+        let base = driver.store.find_base(driver.input, Version::new(1, oldest_position), &[], |_| true).unwrap();
         assert!(base.get_version().version.position + old_base_interval.as_secs() >= oldest_position);
         driver.run_for(10 * SECOND);
         assert!(driver.list_run_files().len() as u64 <= retention.as_secs() / old_base_interval.as_secs() + 2);
@@ -147,13 +147,16 @@ fn keep_the_empty_base_of_an_input_that_gets_its_first_row() {
     driver.run_for(2 * SECOND);
     assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(9))]);
     driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
-    assert_eq!(driver.store.find_base(driver.input, Version::new(1, 8), &[]).unwrap().get_version(), create_version(1));
+    assert_eq!(
+        driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap().get_version(),
+        create_version(1)
+    );
 }
 
 #[test]
 fn read_a_pinned_base_of_a_removed_input() {
     let mut driver = start_loaded_store();
-    let base = driver.store.find_base(driver.input, Version::new(1, 1), &[]).unwrap();
+    let base = driver.store.find_base(driver.input, Version::new(1, 1), &[], |_| true).unwrap();
     driver.store.remove(driver.input);
     driver.run_for(2 * driver.config.retention);
     driver.store.read_base(&base, driver.create_request(&create_layout(&[BY_LIST]).get_primary_index(), 5, 1));
@@ -238,11 +241,11 @@ fn keep_a_retired_base_with_its_columns_for_the_retention() {
     driver.store.set_layout(input, &create_layout(&["SELECT id FROM items WHERE team_id = :team"])).unwrap();
     driver.store.remove(input);
     driver.run_for(driver.config.retention - 3 * SECOND);
-    assert!(driver.store.find_base(input, version, &columns).is_some());
-    assert!(driver.store.find_base(input, version, &[columns.len()]).is_none());
+    assert!(driver.store.find_base(input, version, &columns, |_| true).is_some());
+    assert!(driver.store.find_base(input, version, &[columns.len()], |_| true).is_none());
 
     driver.run_for(5 * SECOND);
-    assert!(driver.store.find_base(input, version, &columns).is_none());
+    assert!(driver.store.find_base(input, version, &columns, |_| true).is_none());
     assert_eq!(driver.list_run_files(), [""; 0]);
 }
 

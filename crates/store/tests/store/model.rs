@@ -148,7 +148,7 @@ impl Model {
         let row_count = *[1, 2, 7, 1000].choose(&mut self.random).unwrap();
         let request = ReadRequest::new(input, index, IndexEntry { key, position: start }, row_count);
         let version = Version::new(1, self.position.saturating_sub(self.random.random_range(0..20)));
-        let base = self.driver.store.find_base(input, version, &[]).filter(|_| self.random.random_bool(0.3));
+        let base = self.driver.store.find_base(input, version, &[], |_| true).filter(|_| self.random.random_bool(0.3));
         match &base {
             Some(base) => {
                 assert!(base.get_version().last_change_position <= version.position);
