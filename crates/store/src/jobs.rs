@@ -19,6 +19,11 @@ pub(crate) enum Completion {
     Reads(Vec<CompletedRead>),
     /// A read for which an index had to be built.
     Index(CompletedRead),
+    /// A job of `IndexBuilds`.
+    IndexBuild {
+        input: InputId,
+        result: Result<()>,
+    },
     Chunk {
         input: InputId,
         load_id: u64,

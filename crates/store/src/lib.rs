@@ -21,6 +21,7 @@ mod catalog;
 mod config;
 mod error;
 mod file;
+mod index_builds;
 mod jobs;
 mod layer;
 mod layout;

@@ -13,6 +13,7 @@ use livejoin_progress::Version;
 
 use crate::catalog::{Base, Catalog};
 use crate::file::SharedState;
+use crate::index_builds::IndexBuilds;
 use crate::jobs::{Completion, Jobs};
 use crate::layer::Layers;
 use crate::layout::{Layout, LayoutCache, RowFormat};
@@ -72,6 +73,7 @@ pub struct Store {
     layouts: LayoutCache,
     loads: Loads,
     merges: MergeQueue,
+    index_builds: IndexBuilds,
     reads: ReadQueue,
     /// `None` before `open`.
     manifest: Option<ManifestWriter>,
@@ -103,6 +105,7 @@ impl Store {
             layouts: LayoutCache::default(),
             loads: Loads::default(),
             merges: MergeQueue::default(),
+            index_builds: IndexBuilds::default(),
             reads: ReadQueue::default(),
             manifest: None,
             unused_file_receiver: Some(unused_file_receiver),
@@ -141,7 +144,7 @@ impl Store {
     /// Declares the columns and indexes that `input` needs from now on, and adopts its base if an earlier process has left
     /// it. Returns the version of the base, or of a load that has all its rows. If columns are missing, changes nothing.
     ///
-    /// A new index is built when it is first read.
+    /// A new index is built in the background, or at its first read if that comes earlier.
     pub fn set_layout(&mut self, input: InputId, layout: &StoredLayout) -> Option<BaseVersion> {
         let layout = self.layouts.get_layout(input, layout);
         let load = self.loads.find_load(input).filter(|load| !load.is_replacement);
@@ -153,7 +156,9 @@ impl Store {
         if self.catalog.iter_bases(input).is_some_and(|(format, _)| has_more_columns(format)) {
             self.retire_bases(input);
         }
-        self.catalog.set_layout(input, layout)
+        let version = self.catalog.set_layout(input, layout)?;
+        self.index_builds.schedule_input(input, &self.catalog);
+        Some(version)
     }
 
     /// Keeps the bases of `input` with their present columns for `StoreConfig::retention`, even if it is removed.
@@ -283,8 +288,8 @@ impl Store {
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let manifest_deadline = self.manifest.as_ref().and_then(ManifestWriter::get_next_deadline);
-        let deadlines =
-            [manifest_deadline, self.catalog.get_next_expiration(), self.writes_paused_until, self.adoption_deadline];
+        let write_deadline = self.writes_paused_until.or(self.index_builds.get_retry_time());
+        let deadlines = [manifest_deadline, self.catalog.get_next_expiration(), write_deadline, self.adoption_deadline];
         deadlines.into_iter().flatten().chain(self.retired_bases.get_next_expiration()).chain(self.reads_due_at).min()
     }
 
@@ -331,7 +336,9 @@ impl Store {
                 self.reads.resume_reads(input);
                 self.merges.schedule_input(input, &self.catalog);
             }
+            self.index_builds.schedule_input(input, &self.catalog);
         }
+        self.index_builds.submit_job(now, &self.catalog, &self.jobs);
         let merged_inputs = self.merges.submit_jobs(now, &mut self.catalog, &self.jobs);
         self.events.extend(merged_inputs.into_iter().map(|input| StoreEvent::Merged { input }));
     }
@@ -375,6 +382,9 @@ impl Store {
                 self.catalog.record_input(input);
                 self.handle_read(read, now);
                 (input, Ok(()))
+            }
+            Completion::IndexBuild { input, result } => {
+                return self.index_builds.complete_job(input, result, now, &mut self.catalog);
             }
             Completion::Chunk { input, load_id, chunk, result } => {
                 (input, self.loads.complete_chunk(input, load_id, chunk, result))

@@ -249,17 +249,47 @@ fn keep_a_retired_base_with_its_columns_for_the_retention() {
     assert_eq!(driver.list_run_files(), [""; 0]);
 }
 
-#[test]
-#[should_panic(expected = "N642: a deployed index is not built before its first read")]
-fn build_a_deployed_index_without_a_read() {
-    let mut driver = start_loaded_store();
-    let layout = create_layout(&[BY_LIST, BY_RANK]);
-    assert!(driver.store.set_layout(driver.input, &layout).is_some());
-    driver.run_for(60 * SECOND);
-    let background_build_count = driver.config.metrics.index_builds.get();
-    for index in &layout.list_indexes() {
+/// Reads each index of `queries`, and returns the number of runs that these reads have built.
+fn count_builds_during_reads(driver: &mut Driver, queries: &[&str]) -> u64 {
+    let previous_count = driver.config.metrics.index_builds.get();
+    for index in &create_layout(queries).list_indexes() {
         driver.read_rows(driver.create_request(index, 5, 1));
     }
-    let read_build_count = driver.config.metrics.index_builds.get() - background_build_count;
-    assert_eq!(read_build_count, 0, "N642: a deployed index is not built before its first read");
+    driver.config.metrics.index_builds.get() - previous_count
+}
+
+#[test]
+fn build_a_deployed_index_without_a_read() {
+    let (mut driver, queries) = (start_loaded_store(), [BY_LIST, BY_RANK, BY_TITLE]);
+    driver.store.set_layout(driver.input, &create_layout(&queries)).unwrap();
+    driver.run_for(2 * SECOND);
+    assert_eq!(count_builds_during_reads(&mut driver, &queries), 0);
+
+    let build_count = driver.config.metrics.index_builds.get();
+    driver.restart(IDENTITY);
+    driver.store.set_layout(driver.input, &create_layout(&queries)).unwrap();
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.config.metrics.index_builds.get(), build_count);
+}
+
+#[test]
+fn build_an_index_that_was_deployed_during_a_merge() {
+    let (mut driver, queries) = (start_loaded_store(), [BY_LIST, BY_RANK]);
+    driver.store.merge(driver.input, vec![encode_items([5], "b").into()], create_version(9));
+    driver.store.poll(driver.now);
+    driver.store.set_layout(driver.input, &create_layout(&queries)).unwrap();
+    driver.run_for(2 * SECOND);
+    assert_eq!(count_builds_during_reads(&mut driver, &queries), 0);
+}
+
+#[test]
+fn retry_the_build_of_a_deployed_index_without_pausing_other_writes() {
+    let (mut driver, queries) = (start_loaded_store(), [BY_LIST, BY_RANK]);
+    driver.disk.set_full(true);
+    driver.store.set_layout(driver.input, &create_layout(&queries)).unwrap();
+    driver.run_jobs();
+    assert!(!driver.store.are_writes_paused());
+    driver.disk.set_full(false);
+    driver.run_for(61 * SECOND);
+    assert_eq!(count_builds_during_reads(&mut driver, &queries), 0);
 }

@@ -1,0 +1,78 @@
+//! Builds the indexes that a deploy or an upgrade has added before their first read, so that a failover need not wait.
+//!
+//! One job runs at a time, and sorts one layer for one index. A read builds what it still lacks, so a failed job neither
+//! pauses the other writes nor fails its input.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use livejoin_data::InputId;
+use livejoin_dataflow::StoredIndex;
+use livejoin_disk::Lane;
+
+use crate::StoreError;
+use crate::catalog::Catalog;
+use crate::error::Result;
+use crate::jobs::{Completion, Jobs};
+use crate::layer::Layer;
+
+/// An attempt on a nearly full disk takes the space that merges need, so it is repeated rarely.
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct IndexBuilds {
+    /// The inputs that lacked a run when they were scheduled.
+    inputs: BTreeSet<InputId>,
+    is_job_running: bool,
+    retry_at: Option<Instant>,
+}
+
+impl IndexBuilds {
+    /// Must follow each change of the layout of `input`, and each job that wrote layers with an earlier layout.
+    pub fn schedule_input(&mut self, input: InputId, catalog: &Catalog) {
+        self.inputs.extend(find_missing_run(input, catalog).map(|_| input));
+    }
+
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    pub fn submit_job(&mut self, now: Instant, catalog: &Catalog, jobs: &Jobs) {
+        self.retry_at.take_if(|time| *time <= now);
+        while !self.is_job_running
+            && self.retry_at.is_none()
+            && let Some(input) = self.inputs.pop_first()
+        {
+            let Some((layer, index)) = find_missing_run(input, catalog) else { continue };
+            self.is_job_running = true;
+            // A read of this index waits for the job, so the job has the priority of that read.
+            jobs.submit(Lane::Load, move |context| {
+                let result = layer.get_or_build_run(&index, context).map(|_| ());
+                Completion::IndexBuild { input, result }
+            });
+        }
+    }
+
+    pub fn complete_job(&mut self, input: InputId, result: Result<()>, now: Instant, catalog: &mut Catalog) {
+        self.is_job_running = false;
+        match result {
+            Ok(()) => catalog.record_input(input),
+            Err(cause @ StoreError::Write { .. }) => {
+                tracing::warn!(?input, %cause, retry_delay = ?RETRY_DELAY, "cannot write a new index");
+                self.retry_at = Some(now + RETRY_DELAY);
+            }
+            Err(cause) => return tracing::warn!(?input, %cause, "cannot read the rows for a new index"),
+        }
+        self.schedule_input(input, catalog);
+    }
+}
+
+/// Returns a layer of the current base of `input`, and an index of its layout for which that layer has no run.
+fn find_missing_run(input: InputId, catalog: &Catalog) -> Option<(Arc<Layer>, StoredIndex)> {
+    let (layout, layers) = (catalog.find_layout(input)?, catalog.find_layers(input)?);
+    layout.indexes.iter().find_map(|index| {
+        let layer = layers.iter().find(|layer| layer.find_run(index).is_none())?;
+        Some((layer.clone(), index.clone()))
+    })
+}
