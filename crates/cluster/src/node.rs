@@ -49,6 +49,11 @@ pub trait Environment {
         None
     }
 
+    /// Returns when the incomplete message on `link` will have arrived at its rate so far, unless that is unknown.
+    fn estimate_arrival_time(&self, _link: LinkId) -> Option<Instant> {
+        None
+    }
+
     /// Returns whether `get_partial_receive_time` is less than `period` ago.
     fn is_receiving(&self, link: LinkId, period: Duration) -> bool {
         self.get_partial_receive_time(link).is_some_and(|time| self.get_time() < time + period)

@@ -16,6 +16,9 @@ const FIRST_MESSAGE_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(5);
 const LOAD_DURATION_DIVISOR: u32 = 10;
 /// A server that has not reached a record this long after another server reported it is behind.
 const LAG_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// Replaces `LAG_TIMEOUT` while one long message is arriving that will end within it. The reader's own link may be the slow
+/// one, and a change of the server would then only repeat the transfer. Either way, the delivery takes less than 2 s.
+const TRANSFER_LAG_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Replaces `LAG_TIMEOUT` after `LogReader::prefer_throughput`.
 const THROUGHPUT_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server that was left for its lag or silence is chosen last for this long. On a new link it seems healthy at first.
@@ -73,6 +76,10 @@ struct Server {
     report: Option<Report>,
     /// A record index that another server has applied and this one has not, and when that was noticed.
     lag: Option<(u64, Instant)>,
+    /// Since when `lag` has been present without an interruption.
+    lagging_since: Option<Instant>,
+    /// Until when a long message, and the reports that are queued behind it, excuse `lag`.
+    lag_excused_until: Option<Instant>,
     reconnect_at: Option<Instant>,
     /// Whether `live_link` has been open for `SILENCE_TIMEOUT` without any message.
     is_handshake_overdue: bool,
@@ -260,7 +267,9 @@ impl Servers {
             if server.lag.is_none_or(|(index, _)| index <= report.applied_index) {
                 server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
             }
-            let is_behind = server.lag.is_some_and(|(_, since)| since + lag_timeout <= now);
+            server.update_lag_excuse(environment, report);
+            let is_behind = server.lag.is_some_and(|(_, since)| since + lag_timeout <= now)
+                && server.lag_excused_until.is_none_or(|time| time <= now);
             server.is_healthy = report.is_in_contact && !is_behind && server.has_log(self.log_id);
             if is_behind && report.is_in_contact {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
@@ -390,6 +399,17 @@ impl Servers {
 }
 
 impl Server {
+    /// Applies `TRANSFER_LAG_TIMEOUT`. A message is long if it delays the successor of `report` by a heartbeat interval.
+    fn update_lag_excuse(&mut self, environment: &dyn Environment, report: Report) {
+        self.lagging_since = self.lag.map(|(_, since)| self.lagging_since.unwrap_or(since));
+        let Some(lagging_since) = self.lagging_since else { return self.lag_excused_until = None };
+        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.id, LAG_TIMEOUT));
+        let arrival_time = receiving_link.and_then(|link| environment.estimate_arrival_time(link.id));
+        if let Some(time) = arrival_time.filter(|time| report.received_at + LAG_TIMEOUT <= *time) {
+            self.lag_excused_until = (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + HEARTBEAT_INTERVAL);
+        }
+    }
+
     fn has_log(&self, log_id: Option<LogId>) -> bool {
         self.identity.as_ref().is_some_and(|identity| Some(identity.log_id) == log_id)
     }

@@ -22,6 +22,8 @@ struct Network {
     requests: Vec<(LinkId, ReaderRequest)>,
     /// The links on which bytes of an incomplete message keep arriving.
     receiving_links: Vec<LinkId>,
+    /// When those messages will be complete.
+    arrival_time: Option<Instant>,
     are_links_accepted: bool,
 }
 
@@ -51,6 +53,10 @@ impl Environment for Network {
 
     fn get_partial_receive_time(&self, link: LinkId) -> Option<Instant> {
         self.receiving_links.contains(&link).then_some(self.now)
+    }
+
+    fn estimate_arrival_time(&self, link: LinkId) -> Option<Instant> {
+        self.arrival_time.filter(|_| self.receiving_links.contains(&link))
     }
 
     fn is_link_accepted(&self, _: LinkId) -> bool {
@@ -96,6 +102,7 @@ impl Script {
             open_links: BTreeMap::new(),
             requests: Vec::new(),
             receiving_links: Vec::new(),
+            arrival_time: None,
             are_links_accepted: false,
         };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
@@ -653,6 +660,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
             open_links: BTreeMap::new(),
             requests: Vec::new(),
             receiving_links: Vec::new(),
+            arrival_time: None,
             are_links_accepted: false,
         };
         reader.poll(&mut network);
@@ -706,18 +714,43 @@ fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
     assert_eq!(count_source_changes_on_a_slow_link(script), 2);
 }
 
-#[test]
-#[should_panic(expected = "N831: a healthy source is left during the transfer of a large commit")]
-fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
+/// Commits one record per `interval_ms`, each of which takes `transfer_ms` on the feed's link. Returns the time at which the
+/// reader leaves the feed's server, unless it stays for 10 s.
+fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64) -> Option<u64> {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
-    script.network.receiving_links.push(FEED);
-    script.head.index += 1;
-    for _ in 0..7 {
-        script.network.now += Duration::from_millis(100);
+    let (first_index, mut delivered_count) = (script.head.index, 0);
+    for elapsed_ms in (0..10_000).step_by(100) {
+        let committed_count = elapsed_ms / interval_ms + 1;
+        let has_arrived = script.network.arrival_time.take_if(|time| *time <= script.network.now).is_some();
+        delivered_count += u64::from(has_arrived);
+        if script.network.arrival_time.is_none() {
+            script.network.receiving_links.clear();
+            script.head.index = first_index + delivered_count;
+            script.send_batch(FEED, None, Vec::new());
+            if delivered_count < committed_count {
+                script.network.receiving_links.push(FEED);
+                script.network.arrival_time = Some(script.network.now + Duration::from_millis(transfer_ms));
+            }
+        }
+        script.head.index = first_index + committed_count;
         [2, 3].into_iter().for_each(|link| script.send_batch(LinkId(link), None, Vec::new()));
+        if script.metrics.source_changes.get() > 0 {
+            return Some(elapsed_ms);
+        }
+        script.network.now += Duration::from_millis(100);
     }
-    let change_count = script.metrics.source_changes.get();
-    assert_eq!(change_count, 0, "N831: a healthy source is left during the transfer of a large commit");
+    None
+}
+
+#[test]
+fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
+    assert_eq!(find_source_change_time_ms(1000, 700), None);
+}
+
+#[test]
+fn leave_a_source_whose_transfers_would_exceed_the_delivery_limit() {
+    assert_eq!(find_source_change_time_ms(5000, 1500), Some(400));
+    assert_eq!(find_source_change_time_ms(500, 700), Some(1100));
 }
 
 #[test]

@@ -385,6 +385,12 @@ impl Environment for Endpoint<'_> {
         (is_transferring && !is_blocked).then(|| self.get_time())
     }
 
+    fn estimate_arrival_time(&self, link: LinkId) -> Option<Instant> {
+        let periods = &self.network.channels.get(&link)?.transfer_periods;
+        let period = periods.iter().find(|period| period.contains(&self.network.now))?;
+        Some(self.get_partial_receive_time(link)? + (period.end - self.network.now))
+    }
+
     fn get_queued_bytes(&self, link: LinkId) -> usize {
         let Some(channel) = self.network.channels.get(&get_other_end(link)) else { return 0 };
         channel.is_watched.set(channel.is_watched.get() || channel.queued_bytes > 0);

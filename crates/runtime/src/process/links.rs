@@ -178,6 +178,10 @@ impl Environment for LinkTable {
         self.links.get(&link_id)?.partial_receive_time.get_time()
     }
 
+    fn estimate_arrival_time(&self, link_id: LinkId) -> Option<Instant> {
+        self.links.get(&link_id)?.partial_receive_time.estimate_arrival_time(Instant::now())
+    }
+
     fn get_queued_bytes(&self, link_id: LinkId) -> usize {
         self.links.get(&link_id).map_or(0, |link| {
             link.is_paced.set(true);
