@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPressure, Node, Placement};
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
@@ -169,7 +170,7 @@ impl Engine {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
                 (ReaderEvent::Deployed { version, application }, _) => {
-                    self.deploy_application(environment, version, &application)
+                    self.deploy_application(environment, version, application)
                 }
                 (ReaderEvent::Forked { version, .. }, replica) => {
                     if let Some(replica) = replica {
@@ -258,14 +259,14 @@ impl Engine {
         if let Some(state) = self.reader.get_log_state()
             && let Some(application) = state.application.clone()
         {
-            self.deploy_application(environment, state.head.version, &application);
+            self.deploy_application(environment, state.head.version, application);
         }
     }
 
     /// The deploy is at or below `version`.
-    fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: &[u8]) {
+    fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: Bytes) {
         // Serving the previous application instead would give wrong answers for the changed queries.
-        let application = Application::decode(encoded).expect("this release cannot run the log's application");
+        let application = Application::decode(&encoded).expect("this release cannot run the log's application");
         if let Some(query) = application.find_collation_mismatch() {
             tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
         }
@@ -273,6 +274,16 @@ impl Engine {
         let log_id = self.reader.get_log_state().expect("a deploy comes from a log").log_id;
         match &mut self.replica {
             Some(replica) => {
+                // A gateway that skips a deploy stalls the tabs of slower engines, so each deploy gets a context.
+                if let Some(application) = replica.unpublished_application.replace(encoded) {
+                    let context = create_log_context(&self.reader, replica, environment.get_time());
+                    let superseded_version = replica.newest_deploy_version;
+                    // After a fork, `context.timelines` is not that of the superseded deploy.
+                    if superseded_version.timeline == context.version.timeline {
+                        let context = LogContext { version: superseded_version, application, ..context };
+                        self.gateways.send_superseded_context(environment, &context);
+                    }
+                }
                 replica.previous_deploy_version = replica.newest_deploy_version;
                 replica.newest_deploy_version = replica.newest_deploy_version.max(version);
                 replica.set_application(&mut self.reader, &mut self.gateways, application);
@@ -366,16 +377,8 @@ impl Engine {
             published.exceptions = exceptions;
             gateways.request_batches();
         }
-        let state = reader.get_log_state()?;
-        let create_context = || LogContext {
-            log_tag: replica.log_tag,
-            version: state.head.version,
-            timelines: state.timelines.clone(),
-            application: state.application.clone().expect("a replica has an application"),
-            previous_deploy_version: replica.previous_deploy_version,
-            is_following_log: reader.get_current_feed().is_some(),
-            has_writer: reader.get_attestation(now).is_some(),
-        };
+        replica.unpublished_application = None;
+        let create_context = || create_log_context(reader, replica, now);
         let contact = LogContact {
             is_following_log: reader.get_current_feed().is_some(),
             attestation: reader.get_attestation(environment.get_time()),
@@ -384,6 +387,19 @@ impl Engine {
             gateways.send_batches(environment, published, &availability.report, contact, create_context);
         self.metrics.batches.inc_by(batch_count);
         batch_deadline.into_iter().chain(published.get_deadline()).min()
+    }
+}
+
+fn create_log_context(reader: &LogReader, replica: &Replica, now: Instant) -> LogContext {
+    let state = reader.get_log_state().expect("a replica follows a log");
+    LogContext {
+        log_tag: replica.log_tag,
+        version: state.head.version,
+        timelines: state.timelines.clone(),
+        application: state.application.clone().expect("a replica has an application"),
+        previous_deploy_version: replica.previous_deploy_version,
+        is_following_log: reader.get_current_feed().is_some(),
+        has_writer: reader.get_attestation(now).is_some(),
     }
 }
 

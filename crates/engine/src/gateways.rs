@@ -312,6 +312,13 @@ impl Gateways {
         self.links.values_mut().for_each(GatewayLink::invalidate_context);
     }
 
+    /// Sends `context` on the links that have received an earlier one. Their next batch still follows the current context.
+    pub fn send_superseded_context(&self, environment: &mut dyn Environment, context: &LogContext) {
+        for (id, _) in self.links.iter().filter(|(_, link)| link.sent_at.is_some()) {
+            environment.send_message(*id, ViewResponse::Context(context.clone()).into());
+        }
+    }
+
     pub fn invalidate_availability_reports(&mut self) {
         self.links.values_mut().for_each(|link| (link.has_availability_report, link.is_batch_urgent) = (false, true));
     }

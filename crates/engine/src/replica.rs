@@ -54,6 +54,8 @@ pub(crate) struct Replica {
     /// Upper bounds of the versions of the two newest deploys.
     pub newest_deploy_version: Version,
     pub previous_deploy_version: Version,
+    /// The encoded application of the newest deploy, until the gateways have received its context.
+    pub unpublished_application: Option<Bytes>,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     takeover_end: Option<Instant>,
@@ -82,6 +84,7 @@ impl Replica {
             newest_fork: Version::INITIAL,
             newest_deploy_version: deploy_version,
             previous_deploy_version: deploy_version,
+            unpublished_application: None,
             history_samples: VecDeque::new(),
             takeover_end: None,
             is_serving_partitions: false,

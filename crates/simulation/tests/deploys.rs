@@ -149,13 +149,9 @@ fn deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine() {
 }
 
 #[test]
-#[should_panic(expected = "Q: frequent contexts with several deploys stall the tabs of a lagging engine")]
 fn deliver_while_frequent_deploys_arrive_in_pairs() {
     let stall = measure_stall_under_frequent_deploys(2, |_| true);
-    assert!(
-        stall <= DELIVERY_DELAY_MAX + SECOND / 2,
-        "Q: frequent contexts with several deploys stall the tabs of a lagging engine: {stall:?}"
-    );
+    assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}");
 }
 
 /// Subscribes one tab to a query that no deploy changes, on an engine whose bases hold `issue_count` issues of another team.
