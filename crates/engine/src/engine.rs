@@ -222,7 +222,7 @@ impl Engine {
                     replica.finish_replacement_load(&mut self.reader, input, outcome);
                 }
                 (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
-                    replica.past_results.handle_rows(&mut self.reader, snapshot, input, &rows);
+                    replica.past_results.handle_rows(&mut self.reader, replica.bases.as_ref(), snapshot, input, &rows);
                 }
                 (ReaderEvent::SnapshotChanges { snapshot, input, changes }, Some(replica)) => {
                     replica.past_results.handle_changes(&mut self.reader, snapshot, input, changes);

@@ -158,6 +158,10 @@ impl PastRead {
         self.version.position < self.requests[0].position
     }
 
+    pub fn list_plan_columns(&self, plan: PlanId, input: InputId) -> Vec<usize> {
+        self.dataflow.list_plan_columns(plan, input).collect()
+    }
+
     pub fn has_any_base(&self, input: InputId) -> bool {
         self.bases.contains_key(&input)
     }

@@ -5,8 +5,8 @@
 //! shard delays only its own resumes.
 //!
 //! All reads share one limit of bytes. Above it, all but the oldest can be cancelled and repeated, and fewer then run at a
-//! time. A read whose changes alone exceed the limit is bisected. One whose rows from the log alone exceed it is refused.
-//! Rows from bases cause a refusal only at the memory budget.
+//! time. A read whose changes alone exceed the limit is bisected. One whose rows from the log alone exceed it is refused,
+//! except for the requests that have a newer base. Rows from bases cause a refusal only at the memory budget.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -255,7 +255,14 @@ impl PastResults {
         self.waiting.remove_entry(&key)
     }
 
-    pub fn handle_rows(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, rows: &Bytes) {
+    pub fn handle_rows(
+        &mut self,
+        reader: &mut LogReader,
+        bases: Option<&Bases>,
+        snapshot: SnapshotId,
+        input: InputId,
+        rows: &Bytes,
+    ) {
         let bytes_max = self.get_bytes_max();
         let Some(read) = self.reads.get_mut(&snapshot) else { return };
         read.add_rows(input, rows);
@@ -273,11 +280,28 @@ impl PastResults {
                 self.bisect_read(snapshot);
             } else {
                 tracing::warn!(?input, bytes_max, "resetting resumes for which too many rows must be loaded");
-                let requests = self.reads.remove(&snapshot).expect("found above").requests;
-                self.refused_requests.extend(requests);
+                self.refuse_read(reader, bases, snapshot, input);
             }
         }
         self.limit_total_bytes(reader);
+    }
+
+    /// Refuses the oldest request of a read for which `input` had too many rows, and those without a newer base of `input`.
+    fn refuse_read(&mut self, reader: &LogReader, bases: Option<&Bases>, snapshot: SnapshotId, input: InputId) {
+        let mut read = self.reads.remove(&snapshot).expect("the snapshot has a read");
+        let requests = std::mem::take(&mut read.requests);
+        let find_base_position = |request: &Request| {
+            let bases = bases.filter(|_| !request.has_base_failed)?;
+            let version = Version::new(read.key.timeline, request.position);
+            let columns = read.list_plan_columns(request.plan, input);
+            let (base, _) = find_base(bases, reader, input, &columns, version, version)?;
+            Some(base.get_version().last_change_position)
+        };
+        let oldest_base_position = requests.last().and_then(find_base_position);
+        let (later_requests, mut refused_requests) =
+            requests.into_iter().partition(|request| find_base_position(request) > oldest_base_position);
+        self.add_retries(&read.key, [later_requests]);
+        self.refused_requests.append(&mut refused_requests);
     }
 
     pub fn handle_changes(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, changes: Bytes) {
@@ -533,7 +557,7 @@ mod tests {
                 let (key, row) = (encode_key([id.into()]), encode_row([id.into(), i64::from(i32::MAX).into()]));
                 let mut rows = Vec::new();
                 append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
-                results.handle_rows(&mut reader, snapshot, input, &rows.into());
+                results.handle_rows(&mut reader, None, snapshot, input, &rows.into());
                 peak_bytes = peak_bytes.max(results.reads.values().map(|read| read.loaded_bytes).sum());
             }
             for snapshot in snapshots {
@@ -719,7 +743,7 @@ mod tests {
                 resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
             } else {
                 let rows = encode_rows(RESUME_BYTES_MAX).into();
-                resumes.results.handle_rows(&mut resumes.reader, snapshot, resumes.input, &rows);
+                resumes.results.handle_rows(&mut resumes.reader, None, snapshot, resumes.input, &rows);
             }
             resumes.evaluate_results(&[]);
         }
@@ -770,7 +794,7 @@ mod tests {
         while let snapshots @ [_, ..] = &resumes.start_reads(0)[..] {
             for &snapshot in &snapshots[1..] {
                 let rows = encode_rows(RESUME_BYTES_MAX).into();
-                resumes.results.handle_rows(&mut resumes.reader, snapshot, resumes.input, &rows);
+                resumes.results.handle_rows(&mut resumes.reader, None, snapshot, resumes.input, &rows);
             }
             resumes.results.handle_input_ended(snapshots[0], resumes.input, SnapshotOutcome::CaughtUp);
             resumes.evaluate_results(&[]);
@@ -833,7 +857,7 @@ mod tests {
         let mut blocked_reader = create_reader();
         for snapshot in resumes.start_reads(u64::MAX) {
             let rows = encode_rows(RESUME_BYTES_MAX * 2 / 3).into();
-            resumes.results.handle_rows(&mut blocked_reader, snapshot, resumes.input, &rows);
+            resumes.results.handle_rows(&mut blocked_reader, None, snapshot, resumes.input, &rows);
         }
         let next_reads = std::iter::from_fn(|| resumes.results.take_next_requests());
         assert_eq!(Vec::from_iter(next_reads.map(|(key, requests)| (key.timeline, requests.len()))), [(3, 1), (2, 1)]);
@@ -847,9 +871,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N681: a resume without a base resets those that share its read")]
-    fn resume_beside_a_token_without_a_base() {
-        assert_eq!(run_grouped_resumes(2, 64).0, 63, "N681: a resume without a base resets those that share its read");
+    #[should_panic(expected = "N681: resumes that fit alone expire beside later ones of their base")]
+    fn resume_beside_later_tokens_of_the_same_base() {
+        assert!(run_grouped_resumes(0, 4).0 > 0, "N681: resumes that fit alone expire beside later ones of their base");
     }
 
     #[test]
