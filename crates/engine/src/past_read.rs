@@ -73,6 +73,8 @@ pub(crate) struct PastRead {
     plans: Option<BTreeSet<PlanId>>,
     /// Whether an evaluation has ended, so that `dataflow` may hold rows that no remaining request needs.
     pub has_finished_request: bool,
+    /// Whether an evaluation is running, or `dataflow` has yet to free the state of one.
+    pub has_operator_state: bool,
     /// Whether another read has run at the same time.
     pub is_concurrent: bool,
     pub is_expired: bool,
@@ -104,6 +106,7 @@ impl PastRead {
             over_budget_bytes: 0,
             plans: None,
             has_finished_request: false,
+            has_operator_state: false,
             is_concurrent: false,
             is_expired: false,
             is_outdated: false,
@@ -210,7 +213,14 @@ impl PastRead {
             };
             *evaluation = Some(started);
         }
-        self.dataflow.step(&|_| Frontier::after(self.version), fuel, &mut |_, _| {});
-        Some(evaluation.as_ref()?.take_result()?.map_or(PastResult::Failed, PastResult::Rows))
+        self.step_dataflow(fuel);
+        let result = self.requests.last()?.evaluation.as_ref()?.take_result();
+        self.has_operator_state |= result.is_none();
+        Some(result?.map_or(PastResult::Failed, PastResult::Rows))
+    }
+
+    /// Continues the running evaluation, and frees the state of those that have ended.
+    pub fn step_dataflow(&mut self, fuel: usize) {
+        self.has_operator_state = self.dataflow.step(&|_| Frontier::after(self.version), fuel, &mut |_, _| {});
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use livejoin_cluster::MemoryPressure;
 use livejoin_data::InputId;
-use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest, ReadResponse};
+use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest, ReadResponse, Tenant};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::{HeldRows, LogReader, SnapshotId, SnapshotOutcome};
@@ -64,6 +64,8 @@ pub(crate) struct PastResults {
     /// that had no room. Each is read by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
     reads: BTreeMap<SnapshotId, PastRead>,
+    /// The tenants of the last `READ_COUNT_MAX` turns, newest first.
+    served_tenants: VecDeque<Tenant>,
     /// The requests of reads that have exceeded the limit of bytes by themselves.
     refused_requests: Vec<Request>,
     /// Applications with only their older routings, by `ReadKey::copy_position` and `ReadKey::routing_position`.
@@ -86,6 +88,7 @@ impl PastResults {
             queue,
             retries,
             reads,
+            served_tenants: VecDeque::new(),
             refused_requests,
             earlier_applications,
             replaced_applications: BTreeMap::new(),
@@ -431,28 +434,49 @@ impl PastResults {
         !self.refused_requests.is_empty() || self.reads.values().any(PastRead::is_runnable)
     }
 
-    /// Does a bounded amount of work on the oldest runnable read, and returns the fetches that have their past result.
+    /// Returns the runnable read whose next tenant has waited longest for a turn, or the oldest while memory is low.
     ///
-    /// No limit counts operator state, so reads must not build theirs at the same time.
+    /// No limit counts operator state, so a read that has some continues, and reads alternate only between requests.
+    fn choose_runnable_read(&self) -> Option<SnapshotId> {
+        let find_last_turn = |read: &PastRead| {
+            let request = read.requests.last().filter(|_| self.memory_pressure == MemoryPressure::Normal)?;
+            self.served_tenants.iter().position(|tenant| *tenant == request.fetch.tenant).map(Reverse)
+        };
+        let runnable_reads = self.reads.iter().filter(|(_, read)| read.is_runnable());
+        let running_read = runnable_reads.clone().find(|(_, read)| read.has_operator_state);
+        let (snapshot, _) = running_read.or_else(|| runnable_reads.min_by_key(|(_, read)| find_last_turn(read)))?;
+        Some(*snapshot)
+    }
+
+    /// Does a bounded amount of work on one read, and returns the fetches that have their past result.
     pub fn evaluate_results(&mut self) -> Vec<PendingFetch> {
         if !self.refused_requests.is_empty() {
             return self.refused_requests.drain(..).map(|request| request.attach_result(PastResult::Expired)).collect();
         }
-        let Some((&snapshot, read)) = self.reads.iter_mut().find(|(_, read)| read.is_runnable()) else {
-            return Vec::new();
-        };
+        let Some(snapshot) = self.choose_runnable_read() else { return Vec::new() };
+        let read = self.reads.get_mut(&snapshot).expect("the snapshot has a read");
         if read.is_expired {
             let PastRead { key, requests, version, .. } = self.reads.remove(&snapshot).expect("found above");
             return self.split_expired_requests(key, requests, version.position);
         }
+        if read.has_operator_state && read.requests.last().is_some_and(|request| request.evaluation.is_none()) {
+            read.step_dataflow(self.limits.slice_rows_max);
+            return Vec::new();
+        }
+        // An evaluation that takes several polls ends the turn of its read.
+        let evaluation_count_max = if read.has_operator_state { 1 } else { EVALUATION_COUNT_MAX };
         let mut fetches = Vec::new();
-        while fetches.len() < EVALUATION_COUNT_MAX
+        while fetches.len() < evaluation_count_max
             && let Some(position) = read.requests.last().map(|request| request.position)
             && read.advance_rows(position, self.limits.slice_rows_max)
         {
             let Some(result) = read.evaluate_next_request(self.limits.slice_rows_max) else { break };
             read.has_finished_request = true;
             fetches.push(read.requests.pop().expect("checked above").attach_result(result));
+        }
+        if let Some(fetch) = fetches.last() {
+            self.served_tenants.truncate(READ_COUNT_MAX - 1);
+            self.served_tenants.push_front(fetch.tenant.clone());
         }
         if read.requests.is_empty() {
             let is_small = read.get_received_bytes() <= self.resume_bytes_max / READ_COUNT_MAX;
@@ -828,9 +852,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N742: the order of reads ignores tenants")]
     fn alternate_between_the_reads_of_tenants() {
-        assert!(is_answered_beside_busy_tenant(Version::new(2, 6)), "N742: the order of reads ignores tenants");
+        assert!(is_answered_beside_busy_tenant(Version::new(2, 6)));
+    }
+
+    #[test]
+    fn alternate_between_reads_only_while_none_has_operator_state() {
+        let mut resumes = StoredResumes::new([1, 1, 1, 2, 2, 2].map(|timeline| Version::new(timeline, 5)));
+        resumes.results.resume_bytes_max = usize::MAX;
+        resumes.results.limits.slice_rows_max = 4;
+        for (key, requests) in &mut resumes.results.waiting {
+            requests.iter_mut().for_each(|request| request.fetch.tenant = key.timeline.to_string().into());
+        }
+        for snapshot in resumes.start_reads(u64::MAX) {
+            let rows = encode_rows(10_000).into();
+            resumes.results.handle_rows(&mut resumes.reader, None, snapshot, resumes.input, &rows);
+            let outcome = SnapshotOutcome::Complete { last_change_position: 0 };
+            resumes.results.handle_input_ended(snapshot, resumes.input, outcome);
+        }
+        let mut peak_count = 0;
+        while resumes.results.has_runnable_read() {
+            resumes.fetches.append(&mut resumes.results.evaluate_results());
+            peak_count = peak_count.max(resumes.results.reads.values().filter(|read| read.has_operator_state).count());
+        }
+        assert_eq!(peak_count, 1);
+        assert_eq!(
+            Vec::from_iter(resumes.fetches.iter().map(|fetch| fetch.request.request_id / 3)),
+            [0, 1, 0, 1, 0, 1]
+        );
     }
 
     #[test]
