@@ -418,6 +418,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | **open** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
+| N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
@@ -563,7 +564,6 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 
 Seen once or suspected, and not examined since:
 
-- Seed 719248 of `26ad0b6`, one of 20,000 with the simulated primary, resets a resume as `expired` within the retention, during a rewind.
 - With `debug_logical_replication_streaming = immediate`, a source was not ready within 60 s.
 - Frequent deploys with rewinds stalled tabs for up to 18 s on a busy machine, without a control run.
 - Replaced bases filled a disk of 3.7 times the table on a second deploy, and offline tabs got `expired`.

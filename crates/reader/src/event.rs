@@ -29,7 +29,8 @@ pub enum ReaderEvent {
         changes: Vec<Bytes>,
     },
     /// Replaces `Rows` and `Loaded` for an input whose held rows are in the log's history: `changes` bring them to
-    /// `version`. Order them with `livejoin_data::merge_changes`. A retried load repeats changes.
+    /// `version`. Those of an `InputId::Stream` are in order, and none is repeated. Order those of a table with
+    /// `livejoin_data::merge_changes`; a retried load repeats them.
     CaughtUp {
         input: InputId,
         version: Version,

@@ -210,8 +210,11 @@ impl Loads {
         }
         let mut groups: BTreeMap<(usize, LoadPoint, RequestKind), LoadsByStream> = BTreeMap::new();
         for load in std::mem::take(&mut self.unsent) {
-            if self.find_job(&load).is_none() {
-                continue;
+            let Some(job) = self.find_job(&load) else { continue };
+            // A retry starts with the first change again, and the consumer does not sort the changes of one stream.
+            if matches!(load.target.input, InputId::Stream(_)) {
+                job.changes.clear();
+                job.change_bytes = 0;
             }
             let replicas = topology.get_replicas(topology.get_shard(load.stream));
             let server_index = servers.choose_server(replicas, load.attempt_count);

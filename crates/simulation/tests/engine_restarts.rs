@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use livejoin_cluster::Role;
 use livejoin_log::{DiskLimits, FileSystem, MemoryDisk};
+use livejoin_primary::Request;
+use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_protocol::reader::ReaderRequest;
+use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
 use livejoin_simulation::{Fault, Injector, Query, Simulation, SimulationConfig, View};
+use livejoin_test_network::LinkLimits;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -90,6 +93,42 @@ fn fetch_only_the_changes_although_they_exceed_the_buffers() {
     run_load(&mut simulation, SECOND);
     stop_engine(&mut simulation);
     assert_eq!(start_engine(&mut simulation, node), ONLY_CHANGES);
+}
+
+#[test]
+fn undo_a_rewind_exactly_after_a_retried_fetch_of_changes() {
+    const TEAM_COUNT: i64 = 12;
+    let is_changes =
+        |message: &Message| matches!(message, Message::ReaderResponse(ReaderResponse::SnapshotChanges { .. }));
+    for transfer_ms in (100..=600).step_by(100) {
+        let mut simulation = start_simulation(SimulationConfig { team_count: TEAM_COUNT, ..Default::default() });
+        let node = stop_engine(&mut simulation);
+        let limits = LinkLimits { bytes_per_second: 10_000, extra_delay: Duration::ZERO };
+        simulation.cluster.network.limit_links(node, limits);
+        simulation.recorded_messages = Some(Vec::new());
+        simulation.cluster.start_process(node).unwrap();
+        simulation.run_until_satisfied(|it| {
+            (!it.recorded_messages.iter().flatten().any(is_changes)).then(|| "no changes were sent".to_owned())
+        });
+        simulation.run_for(Duration::from_millis(transfer_ms));
+        simulation.cluster.network.disconnect_node(node, false);
+        simulation.cluster.network.connect_node(node);
+        simulation.cluster.network.remove_link_limits();
+        simulation.verify_convergence();
+
+        let Version { timeline, position } = simulation.history.get_head().point.version;
+        let position = position * 3 / 4;
+        run_load(&mut simulation, 2 * SECOND);
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+        simulation.run_for(SECOND);
+        simulation.tabs[0].subscribe((0..TEAM_COUNT).map(|team_id| View {
+            query: Query::IssueCounts,
+            team_id,
+            user_id: 0,
+        }));
+        simulation.verify_convergence();
+        assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
+    }
 }
 
 /// Takes the tabs offline for longer than the engine's history reaches, optionally restarts the engine, and resumes them.
