@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::{Node, Role};
 use livejoin_primary::Request;
+use livejoin_progress::Version;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
     Column, Fault, Injector, Operation, Process, Query, Simulation, SimulationConfig, Table, Upstream, Variant, View,
@@ -90,9 +91,13 @@ fn keep_results_exact_after_a_fault_during_the_load_of_a_further_column() {
     }
 }
 
-/// Deploys `batch_size` unrelated changes at once, more often than one engine's lag. Returns the longest time for which
-/// a tab had no update while `is_counted` held for its stale cause.
-fn measure_stall_under_frequent_deploys(batch_size: usize, is_counted: fn(Option<StaleCause>) -> bool) -> Duration {
+/// Deploys `batch_size` unrelated changes at once, more often than one engine's lag, and rewinds to the head if `has_forks`.
+/// Returns the longest time for which a tab had no update while `is_counted` held for its stale cause.
+fn measure_stall_under_frequent_deploys(
+    batch_size: usize,
+    has_forks: bool,
+    is_counted: fn(Option<StaleCause>) -> bool,
+) -> Duration {
     let config = SimulationConfig { engine_count: 2, gateway_count: 1, tab_count: 4, ..Default::default() };
     let mut simulation = Simulation::new(config, 1);
     for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
@@ -113,6 +118,10 @@ fn measure_stall_under_frequent_deploys(batch_size: usize, is_counted: fn(Option
     for batch_index in 0..50 {
         // The faster engine reads the whole batch in one poll, and reports it in one context.
         simulation.cluster.hosts[engine + 1].is_paused = batch_size > 1;
+        if has_forks {
+            let Version { timeline, position } = simulation.history.get_head().point.version;
+            simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+        }
         for deploy_number in batch_index * batch_size..(batch_index + 1) * batch_size {
             simulation.writers.send_control_request(&mut simulation.cluster, || {
                 let mut source = Variant::default().create_source(4);
@@ -138,20 +147,30 @@ fn measure_stall_under_frequent_deploys(batch_size: usize, is_counted: fn(Option
 
 #[test]
 fn report_a_tab_as_stale_while_frequent_deploys_stall_it() {
-    let stall = measure_stall_under_frequent_deploys(2, |cause| cause.is_none());
+    let stall = measure_stall_under_frequent_deploys(2, true, |cause| cause.is_none());
     assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}, and was not stale");
 }
 
 #[test]
 fn deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine() {
-    let stall = measure_stall_under_frequent_deploys(1, |_| true);
+    let stall = measure_stall_under_frequent_deploys(1, false, |_| true);
     assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}");
 }
 
 #[test]
 fn deliver_while_frequent_deploys_arrive_in_pairs() {
-    let stall = measure_stall_under_frequent_deploys(2, |_| true);
+    let stall = measure_stall_under_frequent_deploys(2, false, |_| true);
     assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}");
+}
+
+#[test]
+#[should_panic(expected = "Q: frequent forks stall the tabs of a lagging engine")]
+fn deliver_while_forks_are_more_frequent_than_the_lag_of_an_engine() {
+    let stall = measure_stall_under_frequent_deploys(2, true, |_| true);
+    assert!(
+        stall <= DELIVERY_DELAY_MAX + SECOND / 2,
+        "Q: frequent forks stall the tabs of a lagging engine: {stall:?}"
+    );
 }
 
 /// Subscribes one tab to a query that no deploy changes, on an engine whose bases hold `issue_count` issues of another team.
