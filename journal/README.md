@@ -418,6 +418,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | **open** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
+| N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |

@@ -211,13 +211,14 @@ impl PastResults {
             let application = self.select_application(application, key.copy_position, key.routing_position);
             let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
             let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
-            let later_requests = split_off_requests_with_fewer_bases(&mut requests, |plan| {
-                let find_plan_base = |&input| {
-                    let columns = Vec::from_iter(dataflow.list_plan_columns(plan, input));
-                    find_base(bases?, reader, input, &columns, version, version)
-                };
-                key.inputs.iter().filter_map(find_plan_base).count()
-            });
+            let mut later_requests = Vec::new();
+            for &input in &key.inputs {
+                later_requests.extend(split_off_requests_without_common_base(
+                    &mut requests,
+                    |plan| dataflow.list_plan_columns(plan, input).collect(),
+                    |columns| Some(find_base(bases?, reader, input, columns, version, version)?.1.version),
+                ));
+            }
             self.add_retries(&key, [later_requests]);
             let through = Version::new(key.timeline, requests[0].position);
             let plans = BTreeSet::from_iter(requests.iter().map(|request| request.plan));
@@ -502,17 +503,30 @@ impl PastResults {
     }
 }
 
-/// Removes and returns the requests whose plan has a base for fewer inputs than that of the last, oldest request.
+/// Removes and returns the requests whose columns of one input would leave the read with an older base than the last, oldest
+/// request has by itself, or with none.
 ///
-/// No base from before a deploy has the columns that it added, so their plans would leave the whole read without a base.
-fn split_off_requests_with_fewer_bases(
+/// A base has only the columns of the application that wrote it, and one base must serve all plans of a read.
+fn split_off_requests_without_common_base(
     requests: &mut Vec<Request>,
-    count_bases: impl Fn(PlanId) -> usize,
+    list_columns: impl Fn(PlanId) -> Vec<usize>,
+    find_base_version: impl Fn(&[usize]) -> Option<Version>,
 ) -> Vec<Request> {
-    let mut base_counts = BTreeMap::new();
-    let mut get_base_count = |plan| *base_counts.entry(plan).or_insert_with(|| count_bases(plan));
-    let required_count = requests.last().map_or(0, |oldest| get_base_count(oldest.plan));
-    requests.extract_if(.., |request| get_base_count(request.plan) < required_count).collect()
+    let Some(oldest) = requests.last() else { return Vec::new() };
+    let mut common_columns = list_columns(oldest.plan);
+    let required_version = find_base_version(&common_columns);
+    let mut try_add_plan = |plan| {
+        let columns = Vec::from_iter(BTreeSet::from_iter(common_columns.iter().copied().chain(list_columns(plan))));
+        let has_base = find_base_version(&columns) >= required_version;
+        if has_base {
+            common_columns = columns;
+        }
+        has_base
+    };
+    let mut is_plan_added = BTreeMap::from([(oldest.plan, true)]);
+    let is_excluded =
+        |request: &mut Request| !*is_plan_added.entry(request.plan).or_insert_with(|| try_add_plan(request.plan));
+    requests.extract_if(.., is_excluded).collect()
 }
 
 /// Returns a base of `input` with `columns` from which the changes up to `through` lead to every position from `oldest` on.
@@ -801,15 +815,31 @@ mod tests {
         }
     }
 
+    /// Requests at the positions from 5 on read `plan_columns`. Returns the positions that stay in the read.
+    fn list_positions_with_common_base(plan_columns: &[&[usize]], base_columns: &[&[usize]]) -> Vec<u64> {
+        let mut resumes = StoredResumes::new((5..).take(plan_columns.len()).map(|position| Version::new(1, position)));
+        let (_, mut requests) = resumes.results.take_next_requests().unwrap();
+        (0..).zip(&mut requests).for_each(|(index, request)| request.plan.fingerprint = index);
+        requests.reverse();
+        let find_base_version = |columns: &[usize]| {
+            let index = base_columns.iter().rposition(|base| columns.iter().all(|column| base.contains(column)))?;
+            Some(Version::new(1, index as u64))
+        };
+        let list_columns = |plan: PlanId| plan_columns[plan.fingerprint as usize].to_vec();
+        let later_requests = split_off_requests_without_common_base(&mut requests, list_columns, find_base_version);
+        assert_eq!(requests.len() + later_requests.len(), plan_columns.len());
+        requests.iter().rev().map(|request| request.position).collect()
+    }
+
     #[test]
     fn split_off_the_requests_whose_columns_the_oldest_base_lacks() {
-        let mut resumes = StoredResumes::new([8, 7, 6, 5].map(|position| Version::new(1, position)));
-        let (_, mut requests) = resumes.results.take_next_requests().unwrap();
-        let old_plan = requests[0].plan;
-        requests.iter_mut().step_by(2).for_each(|request| request.plan.fingerprint ^= 1);
-        let later_requests = split_off_requests_with_fewer_bases(&mut requests, |plan| usize::from(plan == old_plan));
-        let positions = [requests, later_requests].map(|group| Vec::from_iter(group.iter().map(|it| it.position)));
-        assert_eq!(positions, [[7, 5], [8, 6]]);
+        assert_eq!(list_positions_with_common_base(&[&[0], &[0, 1], &[0], &[0, 1]], &[&[0]]), [5, 7]);
+        assert_eq!(list_positions_with_common_base(&[&[0, 1], &[0]], &[&[0]]), [5, 6]);
+    }
+
+    #[test]
+    fn split_off_the_requests_whose_columns_only_another_base_has() {
+        assert_eq!(list_positions_with_common_base(&[&[0], &[2], &[1]], &[&[0, 1], &[0, 2]]), [5, 6]);
     }
 
     #[test]
