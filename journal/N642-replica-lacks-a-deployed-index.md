@@ -8,7 +8,11 @@ on a heavily loaded machine. The query's first result took as long. Other connec
 **Cause.** The store builds a new index at its first read, and the replica that serves no view of the query never reads it. An earlier bug probably hid this:
 the build counted as a stall, which moved the views and made the other replica build the index too.
 
-**State.** Open; no fix has been attempted. Each replica should build the new indexes of a layout in the background. That needs a job that does not delay loads and
-reads, and that retries on a full disk. Restarting the engines one after the other, while the query has a subscriber, builds the index on both.
+**Fix.** The store builds every missing index of its inputs in the background, one layer at a time. It also does so after a restart, and for layers that a running
+merge or load wrote with the earlier layout. A read still builds what it lacks, so a failed write pauses nothing else, and is retried after 60 s.
 
-**Test.** The expected failure `build_a_deployed_index_without_a_read` in `crates/store`.
+**Tests.** `build_a_deployed_index_without_a_read`, `build_an_index_that_was_deployed_during_a_merge` and
+`retry_the_build_of_a_deployed_index_without_pausing_other_writes` in `crates/store`.
+
+**Cost.** Each replica sorts and stores a new index for all its partitions, also those that no view reads, on one of the four threads for loads. A first result can
+wait for the build of another new index of the same layer. A failover during the build waits for its rest.

@@ -8,6 +8,12 @@
 
 **Failed attempt.** Evaluating the runnable reads in round-robin order cut that wait to 0.5 s, but [aborted engines](N810-round-robin-resumes-abort.md).
 
-**State.** Open. The requests of one read also run in the order of their positions, and reads start in arrival order, whatever their tenants.
+**Fix.** Reads alternate only between their requests. A read keeps its turn until its evaluation has ended and its operator state is freed, so no more state exists at a time
+than before. The next read is the one whose next tenant has waited longest. From 65% of the memory budget, the oldest read runs first, as before.
 
-**Test.** The expected failures are `alternate_between_the_reads_of_tenants` and `alternate_between_the_tenants_of_one_read` in `crates/engine`.
+**Tests.** `alternate_between_the_reads_of_tenants` and `alternate_between_reads_only_while_none_has_operator_state` in `crates/engine`.
+
+**Cost.** A read that waits for its turn keeps its rows, within the common limit of reads.
+
+**Still open.** The requests of one read run in the order of their positions, and at most eight reads start, in arrival order, whatever their tenants.
+Expected failure: `alternate_between_the_tenants_of_one_read` in `crates/engine`.

@@ -6,6 +6,9 @@
 
 **Cause.** A rewind below the history reloads the input, which removes all its bases, also those from below the fork.
 
-**State.** Open; no fix has been attempted. The engine should retire those bases, as after a deploy.
+**Fix.** The engine retires those bases, as [after a deploy](N524-further-column-expires-tokens.md). The search for a base now skips those that a fork has discarded or that
+have no proof. It used to give up at the first, although an older one was usable.
 
-**Test.** The expected failure `resume_from_below_a_rewind_that_exceeds_the_history` in `crates/simulation`.
+**Test.** `resume_from_below_a_rewind_that_exceeds_the_history` in `crates/simulation`.
+
+**Cost.** Both copies of a reloaded input stay on disk for 5.5 minutes. A full disk drops the retired one at once, and a restart loses it (N524).

@@ -10,7 +10,16 @@ machine before the fix of [N830](N830-backlog-stays-on-a-slow-log-server.md), an
 **Cause.** The source's report waits behind the commit for longer than `LAG_TIMEOUT`, while the reports of the others arrive. The reader
 leaves it, and the incomplete message is transferred again. The limit of [H4](H4-large-commit-on-slow-link.md), two changes, expires after 10 s.
 
-**State.** Open; no fix has been attempted. A longer timeout would only move the threshold. The reader would have to distinguish its own
-saturated link from a slow link of the server.
+**Fix.** A link now estimates when its incomplete message will have arrived, from the frame's length and its rate so far. The reader keeps a server whose long message will end within
+1.2 s of the start of its lag, since the delivery then meets its limit whichever link is the slow one. Any other server is left after 0.4 s, as before.
+This chooses whom to ask. No frontier depends on it, and the protocol is unchanged.
 
-**Test.** The expected failure `keep_a_source_whose_commit_takes_700_ms_to_transfer` in `crates/reader`.
+**Rejected.** A longer timeout: every commit beyond it would lose that much more time with each change.
+
+**Tests.** `keep_a_source_whose_commit_takes_700_ms_to_transfer` and `leave_a_source_whose_transfers_would_exceed_the_delivery_limit` in `crates/reader`;
+`estimate_the_arrival_of_a_frame_from_its_later_reads` in `crates/runtime`.
+
+**Cost.** Large commits from a server whose own link is slow can keep the reader on it for a lag of 1.4 s instead of 0.4 s.
+
+**Still open.** A commit or a burst that needs over 1.2 s on the engine's link still changes the source twice in 10 s.
+Expected failure: `keep_a_source_whose_commit_takes_1500_ms_on_the_link_of_the_reader` in `crates/reader`.

@@ -14,10 +14,13 @@ A subscription now has its own lowest version, which only a deploy that changes 
 That is exact only if the gateway has seen every deploy. So a context names the version of the deploy before its own. If that is above the gateway's
 previous context, or there was a fork or a position gap, no result is sent below the new one, as before.
 
-**Remaining.** The stall, if the fastest engine keeps reading two deploys in one poll, more often than another engine's lag. The gateway would need
-the skipped applications, and would bind every subscription once for each.
+An engine that reads several deploys in one poll now sends a context for each. The earlier ones are those that it would have sent had it polled after each deploy, so the
+gateway's rules are unchanged. It sends none for a deploy that a fork has followed, whose timelines it no longer has.
 
-**Tests.** `deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine` and `report_a_tab_as_stale_while_frequent_deploys_stall_it` in
-`crates/simulation`. The second now deploys in pairs, since single deploys no longer stall. Expected to fail: `deliver_while_frequent_deploys_arrive_in_pairs`.
+**Remaining.** The stall, reported as `stale`, if rewinds keep arriving more often than an engine's lag.
 
-**Cost.** One field in the link protocol, and 16 bytes per subscription.
+**Tests.** `deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine`, `deliver_while_frequent_deploys_arrive_in_pairs` and
+`report_a_tab_as_stale_while_frequent_deploys_stall_it` in `crates/simulation`. The last now adds rewinds, since deploys alone no longer stall.
+Expected to fail: `deliver_while_forks_are_more_frequent_than_the_lag_of_an_engine`.
+
+**Cost.** One field in the link protocol, and 16 bytes per subscription. An engine that catches up sends each missed application to its gateways.

@@ -412,12 +412,12 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N761 | **partly fixed** | [a rewind to before a routing was complete reset results that had survived](N761-rewind-before-a-routing.md) |
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
-| N742 | **open** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
-| N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
+| N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
+| N743 | fixed | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
-| N831 | **open** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
+| N831 | **partly fixed** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
@@ -426,7 +426,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
 | N550 | fixed | [a result of many small rows waited for other tenants' large ones](N550-row-count-delays-small-results.md) |
 | N640 | fixed | [a resume across a copy aborted both engines](N640-unchanged-resume-after-a-reset.md) |
-| N642 | **open** | [a replica does not build a deployed index before a failover](N642-replica-lacks-a-deployed-index.md) |
+| N642 | fixed | [a replica does not build a deployed index before a failover](N642-replica-lacks-a-deployed-index.md) |
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |
