@@ -90,6 +90,8 @@ fn count_moves_during_index_build(build_duration: Duration) -> u64 {
     heal_faults(&mut simulation);
     simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
     simulation.run_for(10 * SECOND);
+    // The build starts with the deploy, and must not end before the first read.
+    engines.clone().for_each(|node| simulation.cluster.hosts[node].is_disk_stalled = true);
     simulation.writers.send_control_request(&mut simulation.cluster, || {
         let mut source = Variant::default().create_source(1);
         let page =
@@ -100,7 +102,6 @@ fn count_moves_during_index_build(build_duration: Duration) -> u64 {
     simulation.run_for(20 * SECOND);
 
     let previous_resume_count = simulation.cluster.engine_metrics.resumes.get();
-    engines.clone().for_each(|node| simulation.cluster.hosts[node].is_disk_stalled = true);
     simulation.tabs[1].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
     simulation.run_for(build_duration);
     assert!(engines.clone().any(|node| simulation.cluster.hosts[node].disk.get_queued_job_count() > 0));
