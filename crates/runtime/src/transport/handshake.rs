@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::Connection;
+use super::resolver::Resolver;
 use super::tls::{ChannelBinding, accept_tls, connect_tls};
 use crate::{LinkEncryption, Secret};
 
@@ -93,11 +94,12 @@ impl Hello {
 pub(crate) struct Authenticator {
     key: [u8; 32],
     encryption: LinkEncryption,
+    resolver: Resolver,
 }
 
 impl Authenticator {
     pub fn new(cluster_secret: &Secret, encryption: LinkEncryption) -> Self {
-        Self { key: cluster_secret.derive_key("livejoin link handshake v1"), encryption }
+        Self { key: cluster_secret.derive_key("livejoin link handshake v1"), encryption, resolver: Resolver::default() }
     }
 
     pub async fn connect_to(&self, address: &str, purpose: Purpose) -> Result<Connection, HandshakeError> {
@@ -112,7 +114,7 @@ impl Authenticator {
         handle_accept: impl FnOnce(),
     ) -> Result<Connection, HandshakeError> {
         run_with_timeout(async {
-            let mut stream = TcpStream::connect(address).await?;
+            let mut stream = TcpStream::connect(&*self.resolver.resolve_address(address).await?).await?;
             handle_accept();
             let [client_hello, server_hello] = self.exchange_hellos(&mut stream, purpose).await?;
             let (mut connection, binding) = start_session(stream, [client_hello, server_hello], connect_tls).await?;

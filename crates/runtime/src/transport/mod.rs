@@ -4,6 +4,7 @@ mod exchange;
 mod handshake;
 mod link;
 mod reserved_port;
+mod resolver;
 mod tls;
 
 use std::io::ErrorKind;
