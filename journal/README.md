@@ -496,6 +496,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N845 | fixed | [a deploy set `now()` to the clock of a replication origin](N845-deploy-takes-the-origins-clock.md) |
 | N846 | fixed | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
 | N847 | fixed | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
+| N891 | fixed | [during a DNS outage, nodes do not reconnect](N891-dns-outage-stops-reconnections.md) |
+| N893 | fixed | [the commands refuse a self-signed authority](N893-self-signed-authority.md) |
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 | N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |

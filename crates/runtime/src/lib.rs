@@ -1,5 +1,6 @@
 //! Runs a `livejoin_cluster::Node` as a process: links, membership, options, signals and the common HTTP endpoints.
 
+mod certificate_verifier;
 mod http;
 mod membership;
 mod memory;
@@ -13,6 +14,7 @@ mod report;
 mod secret;
 mod transport;
 
+pub use certificate_verifier::{CertificateVerifier, build_client_tls_config};
 pub use http::{HttpConnection, HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};

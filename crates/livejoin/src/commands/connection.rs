@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use livejoin_runtime::remove_byte_order_marks;
-use reqwest::{Certificate, Client};
+use livejoin_runtime::build_client_tls_config;
+use reqwest::Client;
 
 use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
 
@@ -54,10 +54,8 @@ impl ConnectionOptions {
         let mut builder = Client::builder();
         if let Some(path) = self.ca_certificate {
             let describe_file = || format!("cannot read --ca-certificate {}", path.display());
-            let pem = remove_byte_order_marks(&std::fs::read(&path).with_context(describe_file)?);
-            let certificates = Certificate::from_pem_bundle(&pem).with_context(describe_file)?;
-            ensure!(!certificates.is_empty(), "--ca-certificate {} holds no certificate", path.display());
-            builder = builder.tls_certs_only(certificates);
+            let pem = std::fs::read(&path).with_context(describe_file)?;
+            builder = builder.tls_backend_preconfigured(build_client_tls_config(&pem).with_context(describe_file)?);
         } else if urls.iter().all(|url| url.starts_with("http:")) {
             // Loading the system's certificates fails on a machine that has none.
             builder = builder.tls_certs_only([]);

@@ -81,6 +81,25 @@ fn name_the_stream_and_shard_that_a_view_waits_on() {
 }
 
 #[test]
+fn trust_a_self_signed_certificate_that_is_marked_as_an_authority() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let key = rcgen::KeyPair::generate().unwrap();
+        std::fs::write(cluster.get_path("tls.crt"), parameters.self_signed(&key).unwrap().pem()).unwrap();
+        std::fs::write(cluster.get_path("tls.key"), key.serialize_pem()).unwrap();
+        cluster.client = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).build().unwrap();
+        cluster.start_nodes(&["engine-0"]).await;
+        let url = cluster.get_http_url("engine-0");
+        cluster.run_command(&format!("status --url={url}")).await.unwrap();
+        let other_name_url = url.replace("127.0.0.1", "localhost");
+        let message = cluster.run_command(&format!("status --url={other_name_url}")).await.unwrap_err();
+        assert!(message.contains("not valid for name"), "{message}");
+    });
+}
+
+#[test]
 fn require_tls_and_the_admin_token() {
     run_test(async {
         let cluster = Cluster::start_cluster(&["primary-0"]).await;

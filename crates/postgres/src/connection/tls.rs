@@ -5,19 +5,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest;
-use livejoin_runtime::remove_byte_order_marks;
+use livejoin_runtime::{CertificateVerifier, remove_byte_order_marks};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use tokio_rustls::rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use tokio_rustls::rustls::server::ParsedCertificate;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::version::{TLS12, TLS13};
-use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use x509_parser::parse_x509_certificate;
 
 use super::parameters::{Host, Parameters, read_private_file};
@@ -49,12 +45,11 @@ pub(super) fn compute_channel_binding(stream: &TlsStream<TcpStream>) -> Option<V
 }
 
 fn build_config(parameters: &Parameters) -> Result<ClientConfig> {
-    let provider = default_provider();
-    let verifier = Verifier::new(parameters, provider.signature_verification_algorithms)?;
+    let verifier = build_verifier(parameters)?;
     let mut versions = Vec::new();
     versions.extend((parameters.get_value("ssl_max_protocol_version") != Some("TLSv1.2")).then_some(&TLS13));
     versions.extend((parameters.get_value("ssl_min_protocol_version") != Some("TLSv1.3")).then_some(&TLS12));
-    let builder = ClientConfig::builder_with_provider(provider.into())
+    let builder = ClientConfig::builder_with_provider(default_provider().into())
         .with_protocol_versions(&versions)?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier));
@@ -82,85 +77,19 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
-#[derive(Debug)]
-struct Verifier {
-    /// As in libpq, a root certificate is used whenever there is one, whatever `sslmode` is.
-    roots: Option<Vec<CertificateDer<'static>>>,
-    verifies_name: bool,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl Verifier {
-    fn new(parameters: &Parameters, algorithms: WebPkiSupportedAlgorithms) -> Result<Self> {
-        let mode = parameters.get_value("sslmode").unwrap_or_default();
-        let roots = match parameters.find_file("sslrootcert", ".postgresql/root.crt") {
-            Some(path) if path == Path::new("system") => Some(rustls_native_certs::load_native_certs().certs),
-            Some(path) => Some(read_certificates(&path)?),
-            None if mode.starts_with("verify") => {
-                bail!("sslmode={mode} needs sslrootcert=FILE, sslrootcert=system or ~/.postgresql/root.crt")
-            }
-            None => None,
-        };
-        if let Some(path) = parameters.find_file("sslcrl", ".postgresql/root.crl").filter(|_| roots.is_some()) {
-            bail!("livejoin does not support the certificate revocation list {}", path.display());
+/// As in libpq, a root certificate is used whenever there is one, whatever `sslmode` is.
+fn build_verifier(parameters: &Parameters) -> Result<CertificateVerifier> {
+    let mode = parameters.get_value("sslmode").unwrap_or_default();
+    let roots = match parameters.find_file("sslrootcert", ".postgresql/root.crt") {
+        Some(path) if path == Path::new("system") => Some(rustls_native_certs::load_native_certs().certs),
+        Some(path) => Some(read_certificates(&path)?),
+        None if mode.starts_with("verify") => {
+            bail!("sslmode={mode} needs sslrootcert=FILE, sslrootcert=system or ~/.postgresql/root.crt")
         }
-        Ok(Self { roots, verifies_name: mode == "verify-full", algorithms })
+        None => None,
+    };
+    if let Some(path) = parameters.find_file("sslcrl", ".postgresql/root.crl").filter(|_| roots.is_some()) {
+        bail!("livejoin does not support the certificate revocation list {}", path.display());
     }
-}
-
-/// Returns whether the certificate has no alternative names, and `name` as its common name.
-fn has_only_common_name(certificate: &CertificateDer<'_>, name: &str) -> bool {
-    parse_x509_certificate(certificate).is_ok_and(|(_, parsed)| {
-        let common_name = parsed.subject().iter_common_name().next().and_then(|it| it.as_str().ok());
-        matches!(parsed.subject_alternative_name(), Ok(None))
-            && common_name.is_some_and(|it| it.eq_ignore_ascii_case(name))
-    })
-}
-
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        name: &ServerName<'_>,
-        _ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
-        let parsed = ParsedCertificate::try_from(certificate)?;
-        // `openssl req -x509` marks a self-signed certificate as an authority, which `webpki` refuses from a server.
-        let is_valid_root = roots.contains(certificate)
-            && parse_x509_certificate(certificate).is_ok_and(|(_, parsed)| parsed.validity().is_valid());
-        if !is_valid_root {
-            let mut store = RootCertStore::empty();
-            store.add_parsable_certificates(roots.iter().cloned());
-            verify_server_cert_signed_by_trust_anchor(&parsed, &store, intermediates, now, self.algorithms.all)?;
-        }
-        if self.verifies_name && !has_only_common_name(certificate, &name.to_str()) {
-            verify_server_name(&parsed, name)?;
-        }
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
+    Ok(CertificateVerifier::new(roots, mode == "verify-full"))
 }
