@@ -10,6 +10,10 @@ The slot stays while the catalog cannot be read.
 
 **Test.** `follow_a_single_rewrite_or_change_of_owner_without_a_copy` and `copy_after_a_change_that_its_own_transaction_reverts`.
 
-**Cost and limits.** One query per catalog read. A second rewrite before `catalog_xmin` has passed the first is still copied.
+**A second `TRUNCATE`** was still copied. But `SET UNLOGGED` rewrites the table into one named `pg_temp_<id>`, whose entry in the index of names the slot
+keeps too, and `TRUNCATE` creates none. With fewer than two such entries, any number of new files is followed: `follow_two_truncations_without_a_copy`.
 
-**Expected failure** for what remains: `follow_two_truncations_without_a_copy`.
+**Cost and limits.** One query per catalog read. A second `VACUUM FULL` or `CLUSTER` before `catalog_xmin` has passed the first is still copied, since
+it leaves the same entries as `SET UNLOGGED` and back.
+
+**Expected failure** for what remains: `follow_two_rewrites_without_a_copy`.

@@ -487,17 +487,18 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |
-| N822 | **open** | [an event trigger and an overload stop all queries](N822-event-trigger-and-overloads.md) |
+| N822 | fixed | [an event trigger and an overload stop all queries](N822-event-trigger-and-overloads.md) |
 | N823 | fixed | [a large transaction drops the columns of a failed query](N823-large-transaction-drops-columns.md) |
 | N824 | fixed | [the time of a replication origin confirms a lost commit](N824-origin-time-confirms-a-lost-commit.md) |
 | N825 | fixed | [a replicated commit sets `now()` to the clock of its origin](N825-origin-time-moves-now.md) |
-| N826 | **open** | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
+| N826 | fixed | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
 | N840 | fixed | [a rolling restart under fast overwrites stops commits](N840-ready-without-available-bytes.md) |
 | N845 | fixed | [a deploy set `now()` to the clock of a replication origin](N845-deploy-takes-the-origins-clock.md) |
 | N846 | fixed | [an anchor with an old origin time skips the check of the WAL](N846-anchor-with-an-old-origin-time.md) |
 | N847 | fixed | [a surviving large commit is `rewound` after a failover](N847-streamed-commit-is-rewound.md) |
 | N891 | fixed | [during a DNS outage, nodes do not reconnect](N891-dns-outage-stops-reconnections.md) |
 | N893 | fixed | [the commands refuse a self-signed authority](N893-self-signed-authority.md) |
+| N870 | fixed | [the test for overloads stops the stream for each query](N870-overload-test-stalls-the-stream.md) |
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 | N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |

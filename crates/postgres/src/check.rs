@@ -10,7 +10,7 @@ use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::{SlotName, check_server, check_version, publish_listed_tables};
-use crate::shadowing;
+use crate::shadowing::ShadowingCheck;
 
 const APPLICATION_NAME: &str = "livejoin-check";
 
@@ -47,7 +47,7 @@ pub async fn check_database(
     let mapping = problems.take_value(catalog.and_then(|it| Mapping::build_partial(it, source, &Schema::default())));
     if let Some(mapping) = &mapping {
         problems.take_value(mapping.check_complete(source));
-        problems.take_value(shadowing::check_queries(&mut connection, &mapping.application).await);
+        problems.take_value(ShadowingCheck::default().check_queries(&mut connection, &mapping.application).await);
         problems.take_value(try_publishing(&mut connection, mapping, slot_name).await);
     }
     let Some(mapping) = mapping.filter(|_| problems.0.is_empty()) else {

@@ -76,11 +76,15 @@ pub(crate) async fn mark_former_labels(connection: &mut Connection, tables: &mut
 pub(crate) struct RowVersionCounts {
     class_count: u64,
     type_count: u64,
+    /// The entries of the name `pg_temp_<id>`, which a rewrite gives its new table, plus 1 for the name `pg_class`. So it is 0
+    /// if the scan was not counted. `TRUNCATE` creates no such table.
+    rewrite_count: u64,
 }
 
 impl RowVersionCounts {
-    pub fn excludes_second_file_change(self) -> bool {
-        self.class_count == 2
+    /// `SET UNLOGGED` and `SET LOGGED` are two rewrites, with a new file each.
+    pub fn excludes_second_rewrite(self) -> bool {
+        self.class_count == 2 || self.class_count > 2 && matches!(self.rewrite_count, 1 | 2)
     }
 
     pub fn excludes_reverted_rename(self) -> bool {
@@ -97,8 +101,14 @@ pub(crate) async fn count_row_versions(connection: &mut Connection, tables: &mut
         let count_sql = format!("pg_stat_get_xact_tuples_returned('pg_catalog.{catalog}_oid_index'::regclass)");
         format!("-{count_sql} - (SELECT count(*) - 1 FROM {catalog} WHERE oid = {id}) + {count_sql}")
     });
+    let name_count_sql = "pg_stat_get_xact_tuples_returned('pg_catalog.pg_class_relname_nsp_index'::regclass)";
+    let rewrite_sql = format!(
+        "greatest(0, -{name_count_sql} - (SELECT count(*) - 1 FROM pg_class
+            WHERE relname = ANY(ARRAY['pg_class', 'pg_temp_' || c.oid]::name[])) + {name_count_sql})"
+    );
     let sql = format!(
-        "SELECT coalesce(json_object_agg(c.oid, json_build_object('class_count', {class_sql}, 'type_count', {type_sql})), '{{}}')
+        "SELECT coalesce(json_object_agg(c.oid, json_build_object(
+            'class_count', {class_sql}, 'type_count', {type_sql}, 'rewrite_count', {rewrite_sql})), '{{}}')
         FROM pg_class c WHERE c.oid = ANY({ids})"
     );
     // The first scan retires the entries that the slot no longer keeps.

@@ -58,7 +58,7 @@ impl RelationRevision {
             return true;
         }
         let is_owner_change = self.owner_id != relation.owner_id && relation.row_versions.excludes_reverted_rename();
-        let is_single_rewrite = relation.row_versions.excludes_second_file_change();
+        let is_single_rewrite = relation.row_versions.excludes_second_rewrite();
         let [old_words, new_words] = [&self.revision, &relation.revision].map(|revision| {
             let mut words = Vec::from_iter(revision.split(' '));
             if is_owner_change && let [_, type_xmin, ..] = &mut words[..] {

@@ -18,11 +18,12 @@ use livejoin_writer::{ReplicaWorkers, RowFile, RowFileConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, Notify, watch};
 
 use crate::connection::PostgresUrl;
 use crate::metrics::SourceMetrics;
 use crate::session::{SessionConfig, run_sessions};
+use crate::settings::prefetch_zones;
 use crate::setup::SlotName;
 use crate::source::{Source, SourceConfig};
 use crate::standby_check::StandbyCheck;
@@ -139,8 +140,14 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
     });
     let (status, serve_probes) =
         StatusService::new(runtime.get_remote_handle(), streaming_version, session_config.url.clone());
+    // The sessions have their own thread, so that reading PostgreSQL overlaps with the state machine.
+    let session_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("postgres").enable_all().build()?;
     let service = Service {
         status,
+        url: session_config.url.clone(),
+        session_runtime: session_runtime.handle().clone(),
+        deploy_order: Mutex::new(()),
         source: runtime.get_remote_handle(),
         admin_token: options.node.admin_token.clone(),
         status_token: options.status_token,
@@ -148,9 +155,6 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
     let routes = Router::new().route("/v1/status", get(serve_status)).route("/v1/admin/deploy", post(serve_deploy));
     runtime.add_routes(routes.with_state(Arc::new(service)));
 
-    // The sessions have their own thread, so that reading PostgreSQL overlaps with the state machine.
-    let session_runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("postgres").enable_all().build()?;
     let sessions = session_runtime.spawn(run_sessions(runtime.get_remote_handle(), session_config));
     let checks = session_runtime.spawn(standby_check.repeat_checks(runtime.get_remote_handle()));
     session_runtime.spawn(serve_probes);
@@ -179,6 +183,10 @@ fn create_row_file(directory: &Path, config: RowFileConfig, job_completed: Arc<N
 struct Service {
     source: RemoteHandle<Source>,
     status: StatusService,
+    url: PostgresUrl,
+    session_runtime: tokio::runtime::Handle,
+    /// Keeps deploys in the order of their arrival while one measures time zones.
+    deploy_order: Mutex<()>,
     admin_token: Option<Secret>,
     status_token: Option<Secret>,
 }
@@ -211,6 +219,8 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
         Ok(request) => request,
         Err(error) => return build_error_response(StatusCode::BAD_REQUEST, "invalid_request", &error.to_string()),
     };
+    let order_guard = service.deploy_order.lock().await;
+    _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), queries.clone())).await;
     let files =
         ApplicationSource { schema_sql: schema.unwrap_or_default(), queries_sql: queries, config_toml: configuration };
     let request = service.source.call(move |source, environment| {
@@ -220,6 +230,7 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
     let Ok(Some((generation, id))) = request.await else {
         return build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", "this source is a standby");
     };
+    drop(order_guard);
     loop {
         tokio::time::sleep(DEPLOY_POLL_INTERVAL).await;
         let poll = service.source.call(move |source, environment| {

@@ -3,7 +3,7 @@
 //! PostgreSQL does not expose its tzdata, so the rules are measured: see `zone_transitions.sql`. The library's
 //! transitions only say where to look. They save the bisection, and find a period that is shorter than the sampling step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -23,6 +23,11 @@ const FINE_STEP_SECONDS: i64 = 3 * SECONDS_PER_DAY;
 const COARSE_STEP_SECONDS: i64 = 90 * SECONDS_PER_DAY;
 /// A change of a setting is noticed by `Target`. An update of the server's tzdata is noticed within twice this time.
 const RULES_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Enough for the deployed application and the pending ones.
+const CACHED_SETTINGS_COUNT_MAX: usize = 4;
 
 /// An SQL expression for a JSON object of the values that a new session starts with. The source's own `SET` commands do
 /// not affect them.
@@ -47,23 +52,32 @@ static LATEST_MEASUREMENT: Mutex<Option<Measurement>> = Mutex::new(None);
 #[derive(Clone)]
 struct Measurement {
     inputs: MeasurementInputs,
-    settings: Arc<SessionSettings>,
+    /// Of the oldest result.
     time: Instant,
+    /// The oldest first.
+    settings: VecDeque<UpstreamSettings>,
+    /// By the name of the zone and `ZoneRequest::step`.
+    zone_offsets: BTreeMap<(String, i64), Arc<ZoneOffsets>>,
 }
 
-/// Everything that the measured settings depend on, except the server's tzdata.
+impl Measurement {
+    fn new(inputs: MeasurementInputs) -> Self {
+        Self { inputs, time: Instant::now(), settings: VecDeque::new(), zone_offsets: BTreeMap::new() }
+    }
+}
+
+/// Everything that the measured settings depend on, except the references and the server's tzdata.
 #[derive(Clone, PartialEq, Eq)]
 struct MeasurementInputs {
     server_start_time: String,
     defaults: BTreeMap<String, String>,
-    references: ZoneReferences,
 }
 
 impl MeasurementInputs {
-    async fn read(connection: &mut Connection, references: &ZoneReferences) -> Result<Self> {
+    async fn read(connection: &mut Connection) -> Result<Self> {
         let sql = format!("SELECT json_build_array(pg_postmaster_start_time(), {})", build_defaults_sql());
         let (server_start_time, defaults) = connection.query_json(&sql).await?;
-        Ok(Self { server_start_time, defaults, references: references.clone() })
+        Ok(Self { server_start_time, defaults })
     }
 }
 
@@ -88,14 +102,36 @@ pub(crate) async fn read_settings(
     catalog: &Catalog,
     source: &ApplicationSource,
 ) -> Result<UpstreamSettings> {
-    let references = list_zone_references(catalog, source);
-    let inputs = MeasurementInputs::read(connection, &references).await?;
+    read_cached_settings(connection, list_zone_references(catalog, source)).await
+}
+
+async fn read_cached_settings(connection: &mut Connection, references: ZoneReferences) -> Result<UpstreamSettings> {
+    let inputs = MeasurementInputs::read(connection).await?;
     let latest = LATEST_MEASUREMENT.lock().expect("no holder panics").clone();
-    let settings = match latest.filter(|it| it.inputs == inputs && it.time.elapsed() < RULES_CHECK_INTERVAL) {
-        Some(measurement) => measurement.settings,
-        None => measure_settings(connection, inputs).await?,
+    let latest = latest.filter(|it| it.inputs == inputs && it.time.elapsed() < RULES_CHECK_INTERVAL);
+    let measurement = latest.unwrap_or_else(|| Measurement::new(inputs));
+    let settings = match measurement.settings.iter().find(|it| it.references == references) {
+        Some(cached) => cached.settings.clone(),
+        None => measure_settings(connection, measurement, &references).await?,
     };
     Ok(UpstreamSettings { settings, references })
+}
+
+/// Measures all zones on a new connection if `queries_sql` needs them, so that the stream does not wait for that later. After
+/// a failure, `read_settings` measures them.
+pub(crate) async fn prefetch_zones(url: PostgresUrl, queries_sql: String) {
+    let mut references = ZoneReferences::default();
+    references.add_sql(&queries_sql);
+    if !references.has_computed_name {
+        return;
+    }
+    let prefetch = async {
+        let mut connection = Connection::open_for_queries(&url, "livejoin-probe").await?;
+        read_cached_settings(&mut connection, references).await
+    };
+    if let Ok(Err(error)) = tokio::time::timeout(PREFETCH_TIMEOUT, prefetch).await {
+        tracing::debug!("cannot measure the time zones before the deploy: {error}");
+    }
 }
 
 fn list_zone_references(catalog: &Catalog, source: &ApplicationSource) -> ZoneReferences {
@@ -114,8 +150,8 @@ pub(crate) async fn watch_zone_rules(url: &PostgresUrl, upstream: &UpstreamSetti
         // A backend keeps the zones that it has loaded, so only a new one sees an update.
         let check = async {
             let mut connection = Connection::open_for_queries(url, "livejoin-probe").await?;
-            let inputs = MeasurementInputs::read(&mut connection, references).await?;
-            measure_settings(&mut connection, inputs).await
+            let inputs = MeasurementInputs::read(&mut connection).await?;
+            measure_settings(&mut connection, Measurement::new(inputs), references).await
         };
         match tokio::time::timeout(RULES_CHECK_INTERVAL, check).await {
             Ok(Ok(current)) if current != *settings => {
@@ -130,8 +166,13 @@ pub(crate) async fn watch_zone_rules(url: &PostgresUrl, upstream: &UpstreamSetti
     }
 }
 
-async fn measure_settings(connection: &mut Connection, inputs: MeasurementInputs) -> Result<Arc<SessionSettings>> {
-    let mut defaults = inputs.defaults.clone();
+/// Adds the settings for `references` to `measurement`, which becomes the latest one.
+async fn measure_settings(
+    connection: &mut Connection,
+    mut measurement: Measurement,
+    references: &ZoneReferences,
+) -> Result<Arc<SessionSettings>> {
+    let mut defaults = measurement.inputs.defaults.clone();
     let has_version_18_rules = connection.query_json::<i32>("SHOW server_version_num").await? >= 180_000;
     let mut settings = SessionSettings { is_from_database: true, has_version_18_rules, ..SessionSettings::default() };
     for setting in Setting::ALL {
@@ -142,12 +183,15 @@ async fn measure_settings(connection: &mut Connection, inputs: MeasurementInputs
     connection.execute("SET TimeZone TO DEFAULT").await?;
     let session_zone_name = defaults.remove("TimeZone").unwrap_or_default();
     let request = ZoneRequest { index: 0, name: None, step: FINE_STEP_SECONDS, hints: list_hints(&session_zone_name) };
-    let mut session_zone = read_offsets(connection, &[request]).await?;
-    settings.time_zone = session_zone.pop().map_or(ZoneRules::UTC, ZoneOffsets::into_rules);
-    read_named_zones(connection, &inputs.references, &mut settings).await?;
+    let session_zone = read_offsets(connection, &[request]).await?;
+    settings.time_zone = session_zone.last().map_or(ZoneRules::UTC, ZoneOffsets::build_rules);
+    read_named_zones(connection, references, &mut measurement, &mut settings).await?;
     connection.execute("SET TimeZone = UTC").await?;
     let settings = Arc::new(settings);
-    let measurement = Measurement { inputs, settings: settings.clone(), time: Instant::now() };
+    if measurement.settings.len() == CACHED_SETTINGS_COUNT_MAX {
+        measurement.settings.pop_front();
+    }
+    measurement.settings.push_back(UpstreamSettings { settings: settings.clone(), references: references.clone() });
     *LATEST_MEASUREMENT.lock().expect("no holder panics") = Some(measurement);
     Ok(settings)
 }
@@ -155,6 +199,7 @@ async fn measure_settings(connection: &mut Connection, inputs: MeasurementInputs
 async fn read_named_zones(
     connection: &mut Connection,
     references: &ZoneReferences,
+    measurement: &mut Measurement,
     settings: &mut SessionSettings,
 ) -> Result<()> {
     if *references == ZoneReferences::default() {
@@ -169,16 +214,27 @@ async fn read_named_zones(
     is_abbreviation.retain(|name, _| {
         references.names.contains(name) || references.has_computed_name && !name.starts_with("posix/")
     });
-    let create_request = |(index, name): (usize, &String)| {
-        let step = if references.names.contains(name) { FINE_STEP_SECONDS } else { COARSE_STEP_SECONDS };
-        ZoneRequest { index, name: Some(name.clone()), step, hints: list_hints(name) }
+    let get_key = |name: &String| {
+        (name.clone(), if references.names.contains(name) { FINE_STEP_SECONDS } else { COARSE_STEP_SECONDS })
     };
-    let requests: Vec<ZoneRequest> = is_abbreviation.keys().enumerate().map(create_request).collect();
-    for ((name, is_abbreviation), offsets) in is_abbreviation.iter().zip(read_offsets(connection, &requests).await?) {
+    let keys = is_abbreviation.keys().map(get_key);
+    let missing_keys = Vec::from_iter(keys.filter(|key| !measurement.zone_offsets.contains_key(key)));
+    let requests = missing_keys.iter().enumerate().map(|(index, (name, step))| ZoneRequest {
+        index,
+        name: Some(name.clone()),
+        step: *step,
+        hints: list_hints(name),
+    });
+    if !missing_keys.is_empty() {
+        let offsets = read_offsets(connection, &Vec::from_iter(requests)).await?;
+        measurement.zone_offsets.extend(missing_keys.into_iter().zip(offsets.into_iter().map(Arc::new)));
+    }
+    for (name, is_abbreviation) in &is_abbreviation {
+        let Some(offsets) = measurement.zone_offsets.get(&get_key(name)) else { continue };
         // PostgreSQL converts a local time with such an abbreviation by the rules of a zone that it does not name.
         let is_varying_abbreviation = *is_abbreviation && !offsets.transitions.is_empty();
         if !is_varying_abbreviation {
-            settings.named_zones.add_zone(name, offsets.into_rules());
+            settings.named_zones.add_zone(name, offsets.build_rules());
         }
     }
     settings.named_zones.is_complete = references.has_computed_name;
@@ -210,7 +266,7 @@ async fn read_offsets(connection: &mut Connection, requests: &[ZoneRequest]) -> 
 }
 
 impl ZoneOffsets {
-    fn into_rules(self) -> ZoneRules {
-        ZoneRules::from_transitions(self.initial_offset_seconds, self.transitions)
+    fn build_rules(&self) -> ZoneRules {
+        ZoneRules::from_transitions(self.initial_offset_seconds, self.transitions.clone())
     }
 }

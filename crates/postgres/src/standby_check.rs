@@ -14,7 +14,7 @@ use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::{LOCK_NOT_AVAILABLE, SlotName, check_server};
-use crate::shadowing;
+use crate::shadowing::ShadowingCheck;
 use crate::source::Source;
 
 const APPLICATION_NAME: &str = "livejoin-standby";
@@ -68,6 +68,6 @@ impl StandbyCheck {
     async fn check_files(&self, connection: &mut Connection, files: &ApplicationSource) -> Result<()> {
         let catalog = Catalog::read(connection, &self.slot_name, files).await?;
         let mapping = Mapping::build(catalog, files, &Schema::default())?;
-        shadowing::check_queries(connection, &mapping.application).await
+        ShadowingCheck::skip_parse_trees().check_queries(connection, &mapping.application).await
     }
 }

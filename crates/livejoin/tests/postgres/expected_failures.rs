@@ -1,17 +1,14 @@
 //! Open bugs of the PostgreSQL source. Each test asserts the correct behavior, and is expected to fail.
 
-use std::time::Duration;
-
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_application, create_command, send_signal, write_query};
+use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer, query_text};
 use crate::restores::{
     create_disk_copy, insert_row, promote_standby, query_commit_kept_without_slot, query_rows_after_commit,
 };
 use crate::script::Script;
-use crate::setup::run_check;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -84,36 +81,4 @@ fn keep_a_window_query_when_its_partition_column_becomes_nullable() {
     let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1, NULL)");
     script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
     assert_eq!(script.recorder.get_reset_count(), 0, "N562: DROP NOT NULL resets a query whose plan depends on it");
-}
-
-#[test]
-#[should_panic(expected = "N822: an event trigger refuses a query that uses no overload")]
-fn accept_a_query_beside_an_overload_if_an_event_trigger_denies_ddl() {
-    let database = Database::start(&format!(
-        "{SCHEMA} CREATE FUNCTION md5(point) RETURNS text RETURN '';
-        CREATE FUNCTION deny_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DDL is denied'; END $$;
-        CREATE EVENT TRIGGER deny_ddl ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION deny_ddl()"
-    ));
-    let (is_successful, output) = run_check(create_application(QUERY).path(), &database.server.get_url());
-    assert!(!output.contains("DDL is denied"), "N822: an event trigger refuses a query that uses no overload");
-    assert!(is_successful, "{output}");
-}
-
-#[test]
-#[should_panic(expected = "N826: a deploy has no result while a deployed table is unpublished")]
-fn answer_a_deploy_while_a_deployed_table_is_unpublished() {
-    let database = Database::start(&format!(
-        "CREATE ROLE source LOGIN REPLICATION; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO source; {SCHEMA}
-        CREATE TABLE notes (id bigint PRIMARY KEY); CREATE PUBLICATION livejoin FOR TABLE items, notes"
-    ));
-    let queries_sql = format!("SELECT id FROM notes;\n-- name: items\n{QUERY}");
-    let url = format!("postgresql://source@{}/postgres", database.port.get_address());
-    let cluster = Cluster::start(&url, &queries_sql, SMALL_CLUSTER);
-    database.execute("DROP TABLE notes; CREATE TABLE notes (id bigint PRIMARY KEY)");
-    cluster.wait_for_log_message("ALTER PUBLICATION");
-    write_query(&cluster.get_path(""), &format!("{queries_sql} DESC"));
-    let mut command = tokio::process::Command::from(create_command(&cluster.get_path("")));
-    command.args(["deploy", "--app=."]).kill_on_drop(true);
-    let result = block_on(async { tokio::time::timeout(Duration::from_secs(5), command.output()).await });
-    assert!(result.is_ok(), "N826: a deploy has no result while a deployed table is unpublished");
 }

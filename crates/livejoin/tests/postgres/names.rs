@@ -67,6 +67,38 @@ fn refuse_the_names_that_postgres_refuses() {
 
 #[test]
 fn refuse_only_the_queries_that_use_a_shadowing_object() {
+    check_shadowing_objects("");
+}
+
+#[test]
+fn refuse_only_the_queries_that_use_a_shadowing_object_if_an_event_trigger_fails() {
+    for statement in ["RAISE 'DDL is denied'", "INSERT INTO missing_audit_table VALUES (1)"] {
+        check_shadowing_objects(&format!(
+            "CREATE FUNCTION deny_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN {statement}; END $$;
+            CREATE EVENT TRIGGER deny_ddl ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION deny_ddl()"
+        ));
+    }
+}
+
+#[test]
+fn test_many_queries_for_overloads_with_few_views() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar);
+        CREATE FUNCTION length(varchar) RETURNS int RETURN 0; ALTER ROLE postgres SET log_statement = ddl",
+    );
+    let build_query = |index| {
+        let column = if index == 77 { "length(name)" } else { "id" };
+        format!(";\n-- name: query_{index}\nSELECT {column} FROM items WHERE id = {index}")
+    };
+    let queries_sql = format!("SELECT id FROM items{}", String::from_iter((1..128).map(build_query)));
+    let (is_successful, output) = run_check(create_application(&queries_sql).path(), &database.server.get_url());
+    assert!(!is_successful && output.contains("query \"query_77\""), "{output}");
+    assert_eq!(output.matches("user-defined").count(), 1, "{output}");
+    // Two batches, and the bisection of one.
+    assert_eq!(database.server.read_log().matches("CREATE TEMPORARY VIEW").count(), 2 + 2 * 6);
+}
+
+fn check_shadowing_objects(setup_sql: &str) {
     let database = Database::start(
         "CREATE TYPE level AS ENUM ('low');
         CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar, title text, level level);
@@ -76,12 +108,13 @@ fn refuse_only_the_queries_that_use_a_shadowing_object() {
         CREATE FUNCTION format_level(level) RETURNS json LANGUAGE sql RETURN '0'::json;
         CREATE CAST (level AS json) WITH FUNCTION format_level",
     );
+    database.execute(setup_sql);
     let url = database.server.get_url();
     check_refusal("SELECT length(name) FROM items", &url, "user-defined function length(character varying)");
     check_refusal("SELECT id FROM items WHERE name = :name::varchar", &url, "user-defined operator =");
     check_refusal("SELECT json_build_object('a', level) AS a FROM items", &url, "function format_level");
-    let query_sql =
-        "SELECT length(title) AS a, pg_catalog.length(name) AS b FROM items WHERE title = 'it''s' AND id = :id";
+    let query_sql = "SELECT length(title) AS a, pg_catalog.length(name) AS b FROM items WHERE title = 'it''s' AND id = :id;\n-- name: joined\n
+        SELECT a.id FROM items a JOIN items b ON a.id = b.team_id";
     let (is_successful, output) = run_check(create_application(query_sql).path(), &url);
     assert!(is_successful, "{output}");
 

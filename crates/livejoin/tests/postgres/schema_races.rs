@@ -691,11 +691,19 @@ fn count_copies_after(script: &mut Script, statements: &[&str]) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "K19: a second TRUNCATE copies the table")]
 fn follow_two_truncations_without_a_copy() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
     let statements = ["TRUNCATE items; INSERT INTO items VALUES (5, 1, 'open')"; 2];
-    assert_eq!(count_copies_after(&mut script, &statements), 0, "K19: a second TRUNCATE copies the table");
+    assert_eq!(count_copies_after(&mut script, &statements), 0);
+    script.check_results();
+}
+
+#[test]
+#[should_panic(expected = "K19: a second rewrite copies the table")]
+fn follow_two_rewrites_without_a_copy() {
+    let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+    let statements = ["CLUSTER items USING items_pkey"; 2];
+    assert_eq!(count_copies_after(&mut script, &statements), 0, "K19: a second rewrite copies the table");
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
 use std::sync::{Arc, Mutex, mpsc};
 
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal, write_query};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
@@ -480,4 +481,33 @@ fn deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit() {
     let lsn =
         script.commit_transaction(&format!("INSERT INTO items VALUES (1, 2{values}); INSERT INTO items VALUES (2, 1)"));
     assert!(script.is_delivered_without_waiting(lsn));
+}
+
+#[test]
+fn answer_a_deploy_while_a_deployed_table_is_unpublished() {
+    let database = Database::start(
+        "CREATE ROLE source LOGIN REPLICATION; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO source;
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 7);
+        CREATE TABLE notes (id bigint PRIMARY KEY); CREATE PUBLICATION livejoin FOR TABLE items, notes",
+    );
+    let build_queries = |items_sql| format!("{items_sql};\n-- name: notes\nSELECT id FROM notes");
+    let url = format!("postgresql://source@{}/postgres", database.port.get_address());
+    let cluster = Cluster::start(&url, &build_queries("SELECT id FROM items"), SMALL_CLUSTER);
+    database.execute("DROP TABLE notes; CREATE TABLE notes (id bigint PRIMARY KEY); INSERT INTO notes VALUES (3)");
+    cluster.wait_for_log_message("ALTER PUBLICATION");
+    let deploy_query = |items_sql| {
+        write_query(&cluster.get_path(""), &build_queries(items_sql));
+        let mut command = create_command(&cluster.get_path(""));
+        let mut process = command.args(["deploy", "--app=."]).stderr(Stdio::piped()).spawn().unwrap();
+        cluster.wait_until("the deploy has a result", || process.try_wait().unwrap().is_some());
+        let output = process.wait_with_output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (is_successful, output) = deploy_query("SELECT id FROM items WHERE id IN (SELECT id FROM notes)");
+    assert!(!is_successful && output.contains("ALTER PUBLICATION"), "{output}");
+    let (is_successful, output) = deploy_query("SELECT team_id FROM items");
+    assert!(is_successful, "{output}");
+    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["7".to_owned()]]);
+    database.execute("ALTER PUBLICATION livejoin ADD TABLE notes");
+    Recorder::start_for_query(&cluster, "notes").wait_for_rows(&cluster, &vec![vec!["3".to_owned()]]);
 }

@@ -1,6 +1,6 @@
 //! The database's `TimeZone`, named zones, and the other settings that results depend on.
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, write_query};
 use crate::database::{Database, query_rows};
 use crate::recorder::Recorder;
 use crate::setup::{check_refusal, run_check};
@@ -127,4 +127,32 @@ fn show_ranges_that_are_declared_as_text_in_the_zone_of_the_database() {
     recorder.wait_for_rows(&cluster, &expected);
     database.execute("ALTER DATABASE postgres SET TimeZone = 'Asia/Kathmandu'");
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), &reference_sql));
+}
+
+#[test]
+fn measure_only_the_new_zone_for_a_deploy_beside_a_computed_zone() {
+    let database = Database::start(&format!("{SCHEMA} ALTER ROLE postgres SET log_statement = 'all'"));
+    let query_sql = "SELECT (created_at AT TIME ZONE zone)::text AS local FROM items WHERE id < 4 ORDER BY id";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let count_measurements = || database.server.read_log().matches("\"asia/kathmandu\"").count();
+    let initial_count = count_measurements();
+    assert!(initial_count > 0);
+    let query_sql = query_sql.replace(" FROM", ", (created_at AT TIME ZONE 'Europe/Berlin')::text AS berlin FROM");
+    write_query(&cluster.get_path(""), &query_sql);
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap().status.success());
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), &query_sql));
+    assert_eq!(count_measurements(), initial_count);
+}
+
+#[test]
+fn measure_all_zones_for_a_deploy_on_a_connection_that_the_stream_does_not_wait_for() {
+    let database = Database::start(&format!("{SCHEMA} ALTER ROLE postgres SET log_statement = 'all'"));
+    database.execute("ALTER SYSTEM SET log_line_prefix = 'application %a: '");
+    database.execute("SELECT pg_reload_conf()");
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT created_at, zone FROM items", SMALL_CLUSTER);
+    write_query(&cluster.get_path(""), "SELECT created_at AT TIME ZONE zone AS local FROM items");
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap().status.success());
+    let log = database.server.read_log();
+    let entries = log.split("\napplication ").filter(|entry| entry.contains("\"asia/kathmandu\""));
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.split_once(':').unwrap().0)), ["livejoin-probe"]);
 }

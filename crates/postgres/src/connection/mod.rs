@@ -158,6 +158,14 @@ impl Connection {
         self.receive_result(usize::MAX).await
     }
 
+    /// Returns the details of the `LOG` notices that `sql` causes.
+    pub async fn execute_with_log_details(&mut self, sql: &str) -> Result<Vec<String>> {
+        self.wire.log_details = Some(Vec::new());
+        let result = self.execute(sql).await;
+        let details = self.wire.log_details.take().unwrap_or_default();
+        result.map(|_| details)
+    }
+
     async fn receive_result(&mut self, bytes_target: usize) -> Result<QueryResult> {
         let mut result = QueryResult::default();
         let mut statement_error = None;

@@ -24,6 +24,8 @@ pub(super) struct Wire {
     input: BytesMut,
     /// The message of the last `WARNING`.
     pub warning: Option<String>,
+    /// Collects the detail of each `LOG` notice while it is set.
+    pub log_details: Option<Vec<String>>,
     pub received_bytes: u64,
 }
 
@@ -38,7 +40,7 @@ pub(crate) struct ServerError {
 
 impl Wire {
     pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), input: BytesMut::new(), warning: None, received_bytes: 0 }
+        Self { socket: Box::new(socket), input: BytesMut::new(), warning: None, log_details: None, received_bytes: 0 }
     }
 
     /// Sends the messages that `encode` appends, in one write.
@@ -61,6 +63,8 @@ impl Wire {
                     tracing::debug!("PostgreSQL: {notice}");
                     if notice.severity == "WARNING" {
                         self.warning = Some(notice.message);
+                    } else if let Some(details) = self.log_details.as_mut().filter(|_| notice.severity == "LOG") {
+                        details.extend(notice.detail);
                     }
                 }
                 Some(message) => return Ok(message),

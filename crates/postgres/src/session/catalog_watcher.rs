@@ -23,7 +23,7 @@ use crate::generated::KnownExpressions;
 use crate::mapping::Mapping;
 use crate::settings::UpstreamSettings;
 use crate::setup::LOCK_NOT_AVAILABLE;
-use crate::shadowing;
+use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Sources};
 use crate::tables::CatalogCheck;
 
@@ -37,6 +37,7 @@ pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
+    shadowing: ShadowingCheck,
     /// When to read the catalog although the guard reports no change.
     read_at: Option<Instant>,
     /// Set while a lock keeps the catalog from being read, or a refusal is delayed.
@@ -58,6 +59,7 @@ impl CatalogWatcher {
         refusal_timer.set_refused_queries(sources.current.list_refused_names(), Instant::now());
         Self {
             guard,
+            shadowing: ShadowingCheck::default(),
             read_at,
             is_blocked: false,
             mapping: sources.current.clone(),
@@ -120,8 +122,8 @@ impl CatalogWatcher {
     ) -> Result<()> {
         let started_at = Instant::now();
         let (sources, schema) = link.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
-        let result =
-            compile_sources(connection, config, &sources, &schema, self.guard.reverts.get_states().clone()).await;
+        let table_states = self.guard.reverts.get_states().clone();
+        let result = compile_sources(connection, config, &sources, &schema, table_states, &mut self.shadowing).await;
         self.is_blocked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
         if self.is_blocked {
             connection.execute("ROLLBACK").await?;
@@ -160,6 +162,7 @@ pub(super) async fn compile_sources(
     sources: &Sources,
     previous: &Schema,
     table_states: TableStates,
+    shadowing: &mut ShadowingCheck,
 ) -> Result<(CompiledSources, SchemaGuard)> {
     connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
     let known_expressions = sources.known_expressions.as_ref();
@@ -183,20 +186,21 @@ pub(super) async fn compile_sources(
     connection.execute("COMMIT").await?;
     let mut has_met_lock = mappings.iter().flat_map(|it| &it.tables).any(|it| it.upstream.has_locked_expression());
 
+    shadowing.set_catalog_revision(guard.get_fingerprint());
     if sources.is_first_deploy {
-        shadowing::check_queries(connection, &current.application).await?;
+        shadowing.check_queries(connection, &current.application).await?;
     }
     // A query of a locked table keeps its previous verdict until the catalog is read again.
     connection.execute("SET lock_timeout = 1").await?;
     if let (Some(mapping), Some((id, _))) = (target_mapping, &sources.target) {
-        let result = shadowing::check_queries(connection, &mapping.application).await;
+        let result = shadowing.check_queries(connection, &mapping.application).await;
         let is_locked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
         has_met_lock |= is_locked;
         let result = if is_locked { Ok(()) } else { separate_refusal(result)? };
         let is_postponed = is_locked && !sources.is_target_accepted || mapping.lacks_locked_expression();
         target = (!is_postponed).then(|| (*id, result.map(|()| mapping)));
     }
-    let mut report = shadowing::inspect_queries(connection, &current.application).await?;
+    let mut report = shadowing.inspect_queries(connection, &current.application).await?;
     connection.execute("SET lock_timeout = 0").await?;
     let kept_refusals = previous.query_refusals.clone().into_iter();
     report.refusals.extend(kept_refusals.filter(|(name, _)| report.lock_errors.contains_key(name)));

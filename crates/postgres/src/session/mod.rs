@@ -38,6 +38,7 @@ use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables};
+use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Source, StreamServer};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -83,6 +84,7 @@ struct Retry {
     is_wal_readable: bool,
     /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
     is_proof_postponed: bool,
+    shadowing: ShadowingCheck,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
     /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
@@ -129,6 +131,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         // The slot of the former run shows nothing about this one.
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
         retry.is_wal_readable = false;
+        retry.shadowing = ShadowingCheck::default();
     }
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let (mut replication, wal_proof) = tokio::select! {
@@ -220,7 +223,8 @@ async fn replicate_tables(
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
     let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
     let mut sources = link.call(|ingest| ingest.take_sources()).await?;
-    let (compiled, guard) = compile_sources(&mut session.control, config, &sources, &schema, table_states).await?;
+    let (compiled, guard) =
+        compile_sources(&mut session.control, config, &sources, &schema, table_states, &mut retry.shadowing).await?;
 
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);

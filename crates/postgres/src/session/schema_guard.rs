@@ -141,6 +141,10 @@ impl SchemaGuard {
         })
     }
 
+    pub fn get_fingerprint(&self) -> &str {
+        &self.fingerprint
+    }
+
     /// Must precede the checks on the same connection.
     pub async fn prepare_statement(&self, connection: &mut Connection) -> Result<()> {
         let sql = format!("DEALLOCATE ALL; PREPARE read_fingerprint AS {}", self.fingerprint_sql);

@@ -116,13 +116,16 @@ impl Ingest<'_> {
 
     /// Reports that the table of `mapping` cannot be copied until an operator acts. That fails a deploy which needs it.
     pub fn report_copy_failure(&mut self, mapping: &TableMapping, error: String) {
-        if self.active.get_stream_mut().tables.is_needed_by_target(mapping) {
+        let tables = &mut self.active.get_stream_mut().tables;
+        let is_needed = tables.is_needed_by_target(mapping);
+        if !is_needed || tables.is_awaited(&mapping.table.name) {
+            tables.set_copy_error(mapping, error.clone());
+        }
+        if is_needed {
             self.active.deployment.fail_deploy(error);
             // The directory is tried again.
             self.active.deployment.has_new_sources = true;
             self.clear_target();
-        } else {
-            self.active.get_stream_mut().tables.set_copy_error(mapping, error);
         }
     }
 

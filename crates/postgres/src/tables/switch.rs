@@ -54,17 +54,46 @@ impl Tables {
         mappings.flat_map(|mapping| &mapping.tables).filter(is_missing).cloned().collect()
     }
 
-    /// Returns whether only the pending deploy needs a copy of the table of `mapping`.
+    /// Returns whether the pending deploy cannot succeed without the copy of `mapping`.
     pub fn is_needed_by_target(&self, mapping: &TableMapping) -> bool {
         let name = &mapping.table.name;
-        self.mappings.target.as_ref().is_some_and(|target| target.find_table(name).is_some())
-            && (self.mappings.current.find_table(name).is_none() || self.find_copy(name, true).is_some())
+        let Some(newer) = self.mappings.target.as_ref().and_then(|target| target.find_table(name)) else {
+            return false;
+        };
+        // A deploy that stores or looks up other columns may be the remedy, and gets a copy of its own.
+        let has_same_rows = newer.list_stored_columns().eq(mapping.list_stored_columns())
+            && newer.key_columns == mapping.key_columns
+            && newer.upstream.id == mapping.upstream.id;
+        !self.is_awaited(name) || has_same_rows && self.is_read_by_new_query(newer)
+    }
+
+    /// Returns whether the deployed queries wait for a copy of the table `name`.
+    pub fn is_awaited(&self, name: &str) -> bool {
+        self.mappings.current.find_table(name).is_some() && self.find_copy(name, true).is_none()
+    }
+
+    /// Returns whether a query that the pending deploy adds or changes, or its guard, reads the table of `mapping`, which is
+    /// one of that deploy's.
+    fn is_read_by_new_query(&self, mapping: &TableMapping) -> bool {
+        let queries = self.mappings.get_newest().application.list_queries().iter();
+        queries
+            .filter(|query| self.mappings.current.application.get_query_by_fingerprint(query.fingerprint).is_none())
+            .flat_map(|query| [query].into_iter().chain(&query.guard))
+            .any(|query| query.list_used_columns().contains_key(&mapping.table.id))
+    }
+
+    /// Returns whether the pending deploy leaves the table of `mapping` waiting: it cannot be copied, and only deployed
+    /// queries read it, which wait already.
+    fn is_left_waiting(&self, mapping: &TableMapping) -> bool {
+        let name = &mapping.table.name;
+        self.uncopyable_names.contains(name) && self.is_awaited(name) && !self.is_read_by_new_query(mapping)
     }
 
     /// Shows `error` as the reason for which the table of `mapping` waits.
     pub fn set_copy_error(&mut self, mapping: &TableMapping, error: String) {
         self.discard_causes.insert(mapping.table.name.clone(), error);
         self.uncopyable_names.insert(mapping.table.name.clone());
+        self.is_deploy_due |= self.has_target();
     }
 
     /// Returns whether `snapshot` has every change of the table of `mapping` that the stream has delivered.
@@ -146,7 +175,7 @@ impl Tables {
     pub fn switch_copies(&mut self, replica: &mut Replica) -> bool {
         let is_ready = |mapping: &Arc<TableMapping>| match self.find_copy(&mapping.table.name, false) {
             Some(copy) => copy.find_wait_reason().is_none(),
-            None => self.find_copy_cause(mapping).is_none(),
+            None => self.find_copy_cause(mapping).is_none() || self.is_left_waiting(mapping),
         };
         if self.mappings.target.as_ref().is_some_and(|target| !target.tables.iter().all(is_ready)) {
             return false;
