@@ -12,8 +12,10 @@ hashes the role's settings in `pg_db_role_setting`, and a difference ends the se
 
 The counts need `track_counts` in the source's own session. The source sets it if its role may, and otherwise stops with the remedy.
 
-**Remaining.** An older hidden entry for the same name that is vacuumed between the
-same two checks cancels a new one.
+**An equal count** hid a second shadowing if an older entry was vacuumed between the same two checks, or if the counted entry was that of an uncommitted
+table, which was then committed and dropped. So a count now comes with a lower bound of the transactions that deleted its entries, and with the open
+transactions that may have inserted them. Once the horizon of all slots and snapshots passes that bound, or such a transaction ends, any hidden entry counts as new.
+A new connection first retires the removable ones, since an older backend may have cached its horizon.
 
 **Reverted attempt.** A further connection looked the names up in its catalog cache, and a miss counted as a shadowing. That found the remaining case, but an
 independent model that tested migrations showed two regressions. Unrelated DDL overflows the invalidation queue and empties the cache, so a large table was
@@ -26,4 +28,6 @@ never copied (N415). And the connection left none for the copy under a tight lim
 
 `copy_a_briefly_shadowed_table_if_the_source_has_no_statistics` and `refuse_a_role_that_cannot_turn_statistics_on` test the setting.
 
-**Expected failure** for what remains: `copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed`.
+For an equal count, the tests are `copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed` and
+`copy_after_a_shadowing_table_that_was_counted_while_uncommitted_is_committed_and_dropped`. While a name has a hidden entry, each check costs one more query.
+If the horizon stops between the bound and the deleting transaction, or other DDL was open during the shadowing, the table is copied once more.

@@ -126,7 +126,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A4 | fixed | [a generated interval ignores its precision](A4-generated-interval-modifier.md) |
 | A5 | fixed | [a NOT NULL constraint is applied to earlier versions](A5-early-not-null.md) |
 | A6 | fixed | [a primary key that is not valid merges rows](A6-invalid-primary-key.md) |
-| A7 | **partly fixed** | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
+| A7 | fixed | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
 | A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
 | A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
 | A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |

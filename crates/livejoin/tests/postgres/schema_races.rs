@@ -726,7 +726,6 @@ fn deliver_no_version_under_a_collation_that_was_reverted_between_two_checks() {
 }
 
 #[test]
-#[should_panic(expected = "A7: a vacuumed index entry hides that the table was shadowed again")]
 fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() {
     const STATEMENTS: [&str; 3] = [
         "CREATE TABLE postgres.items (LIKE public.items)",
@@ -737,6 +736,34 @@ fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() 
     // Keeps the first entries in the index after the slot has released them.
     let snapshot_holder = OpenTransaction::start(&script.database, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     check_reverted_change(&mut script, &STATEMENTS.repeat(3));
+    advance_catalog_xmin(&mut script);
+    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
+    snapshot_holder.commit();
+    // One `VACUUM` skips a page that another process has pinned.
+    (0..3).for_each(|_| script.database.execute("VACUUM (INDEX_CLEANUP on) pg_class"));
+    let [.., lsn] = STATEMENTS.map(|sql| script.commit_transaction(sql));
+    send_signal(&source, Signal::CONT);
+    script.wait_until_settled(lsn);
+    assert!(script.cluster.count_copies() > copy_count);
+}
+
+#[test]
+fn copy_after_a_shadowing_table_that_was_counted_while_uncommitted_is_committed_and_dropped() {
+    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
+    let creator = OpenTransaction::start(&script.database, "CREATE TABLE postgres.items (id bigint)");
+    let lsn = script.commit_transaction("UPDATE public.items SET id = id + 1");
+    script.cluster.wait_for_log_message("may have shadowed");
+    script.wait_until_settled(lsn);
+    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
+    creator.commit();
+    script.database.execute("UPDATE public.items SET id = id + 1");
+    let lsn = script.commit_transaction("DROP TABLE postgres.items");
+    send_signal(&source, Signal::CONT);
+    script.wait_until_settled(lsn);
+    assert!(script.cluster.count_copies() > copy_count);
+}
+
+fn advance_catalog_xmin(script: &mut Script) {
     // The view shows a `catalog_xmin` before it takes effect, so the slot must advance twice.
     for _ in 0..2 {
         let xid = query_integer(&mut script.client, "SELECT txid_current()");
@@ -747,17 +774,6 @@ fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() 
             query_integer(&mut script.client, &slot_count_sql) == 0
         });
     }
-    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
-    snapshot_holder.commit();
-    // One `VACUUM` skips a page that another process has pinned.
-    (0..3).for_each(|_| script.database.execute("VACUUM (INDEX_CLEANUP on) pg_class"));
-    let [.., lsn] = STATEMENTS.map(|sql| script.commit_transaction(sql));
-    send_signal(&source, Signal::CONT);
-    script.wait_until_settled(lsn);
-    assert!(
-        script.cluster.count_copies() > copy_count,
-        "A7: a vacuumed index entry hides that the table was shadowed again"
-    );
 }
 
 #[test]

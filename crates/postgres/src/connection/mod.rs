@@ -148,6 +148,10 @@ impl Connection {
         Ok(connection)
     }
 
+    pub fn get_url(&self) -> &PostgresUrl {
+        &self.url
+    }
+
     pub fn get_backend_pid(&self) -> u32 {
         self.backend_pid.expect("the connection is set up")
     }

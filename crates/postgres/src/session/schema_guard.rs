@@ -230,10 +230,12 @@ impl SchemaGuard {
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{PROBE_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
         let states_hash = format!("{} {}", get_text(&result, 0, 2)?, get_text(&result, 0, 4)?);
-        if states_hash != self.checked_states_hash {
+        if states_hash != self.checked_states_hash || self.reverts.may_have_lost_name(connection).await? {
             self.reverts.check_tables(connection).await?;
             self.checked_states_hash = states_hash;
         }
+        let oldest_xid = get_text(&result, 0, 3)?.split(':').next().and_then(|xid| xid.parse().ok());
+        self.reverts.set_counted_xid(oldest_xid.unwrap_or(0));
         Ok(result)
     }
 
