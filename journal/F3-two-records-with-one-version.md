@@ -16,4 +16,7 @@ Requiring a lost commit there failed 3 of 200 seeds, on versions that a source i
 
 **Tests.** The random schedules, and `refuse_rewound_for_a_skipped_timeline_without_a_restore`.
 
+**What remains, and is given up.** In both cases the product must issue the version twice. PostgreSQL assigns its LSNs itself, and after a rewind [the API prescribes the
+version](A16-restored-disks.md) from bytes that an ordinary restart has too. A check that refused them would fail correct runs.
+
 **Expected failure** for what remains: `refuse_a_record_that_issues_a_lost_version_after_a_rewind`.

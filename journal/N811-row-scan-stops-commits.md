@@ -26,6 +26,9 @@ Scans also no longer count the encoded positions of changes as garbage. After a 
 
 **Why that is safe.** It changes only when commits wait and whether a merge is worth writing. Commits waited for garbage above an eighth before, and still do.
 
+**A regression of the second fix.** Overwrites at 40 MB/s after a load of 43% filled the disks for good, which they had not done before. Commits do not wait for a scan
+if the rows already exceed the free space, and a sample overestimates the rows by the headers of their parts. That rule now takes two thirds of a sampled size.
+
 **Rejected.** A count of distinct keys per block: 200 overwritten rows can be most of a stream's bytes, and it would change the format of the data files.
 
 **What remains.** A large stream of which over a sixteenth is overwritten still needs the scans. Commits wait for them once its rows are nearly as large as the free space,
@@ -33,8 +36,11 @@ which is just below the limit of [N103](N103-full-disks-never-compact.md). They 
 
 **Result** of the first fix. With 872 MB of rows on disks of 1.5 GB, a rolling restart stopped commits for 6.9 s before the fix. Now no gap exceeds 1.5 s (two runs).
 
+**Result** of the second. A load of 29M rows into disks of 1.5 GB stopped commits four times before, for up to 15 s. Now no commit takes 1.5 s (one run each).
+
 **Tests.** `commit_after_each_step_of_a_rolling_restart_with_half_full_disks` and `keep_committing_while_a_bulk_load_fills_half_of_the_disks` in `crates/primary`;
-`estimate_the_garbage_of_overwrites_and_deletes_of_any_size` and `write_nothing_for_small_rows_whose_positions_take_an_eighth_of_their_parts` in `crates/log`.
+`estimate_the_garbage_of_overwrites_and_deletes_of_any_size`, `reserve_sampled_rows_that_may_fit_once_the_stream_has_garbage` and
+`write_nothing_for_small_rows_whose_positions_take_an_eighth_of_their_parts` in `crates/log`.
 The expected failure is `keep_committing_while_two_servers_without_statistics_sample_a_stream`.
 
 **Cost.** Such a server becomes ready one scan later: after about 5 s instead of 0.3 s in those runs. Once the free space is below twice a large stream's size, the server reads each

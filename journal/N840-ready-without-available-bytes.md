@@ -16,6 +16,9 @@ corrupt file counts as empty. Older programs ignore it.
 
 **Rejected.** Withholding readiness until bytes are available. A server with a smaller disk would then block a rolling restart for good.
 
+**Result.** With 43% of disks of 1 GB, six restarts stopped commits six times before, for up to 15.5 s. Now no commit takes 1.5 s, and each server is ready after 0.3 s
+instead of 12 to 19 s (one run each).
+
 **Test.** `keep_committing_when_all_servers_restart_with_half_full_disks_and_overwrites` in `crates/primary`.
 
 **Cost.** One small file, written after each scan of a large stream. The first start after an upgrade still reads those streams twice.

@@ -1,6 +1,7 @@
 # N925: a failed write of a scratch file or a compaction stopped a log server
 
-**Found by** a model that reviewed the fix of [N813](N813-scratch-files-fill-the-disks.md), as a lead. A unit test confirmed it.
+**Found by** a model that reviewed the fix of [N813](N813-scratch-files-fill-the-disks.md), as a lead. Real servers confirmed it: two of three exited once their
+scratch files were links to `/dev/full`, and none does now.
 
 **Symptom.** A log server exited with `cannot write scratch-N: No space left on device`, although no commit depended on that file.
 

@@ -231,7 +231,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | K19 | **partly fixed** | [a change of owner or a `TRUNCATE` copies the table](K19-owner-and-rewrite.md) |
 | F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
 | F2 | fixed | [the recorder left a dead gateway sooner than the real client](F2-recorder-left-gateways-early.md) |
-| F3 | **partly fixed** | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
+| F3 | **partly fixed**, the rest **given up** | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
 | F4 | **partly fixed** | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
 | F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
 | F6 | fixed | [no regular run had whole resets or an unsynced restored disk](F6-whole-resets-and-unsynced-disks.md) |

@@ -48,7 +48,7 @@ fn has_little_garbage(blocks: &StreamBlocks) -> bool {
 /// Like `needs_measurement`, but holds earlier, and only for a stream of `large_stream_bytes` without known garbage.
 fn needs_sampling(blocks: &StreamBlocks, free_bytes: u64, large_stream_bytes: u64) -> bool {
     let MeasuredRows { stream_bytes, has_garbage, sampling_outcome, .. } = blocks.measured_rows;
-    if has_garbage || sampling_outcome == SamplingOutcome::Inconclusive {
+    if has_garbage || sampling_outcome.is_inconclusive() {
         return false;
     }
     let stored_bytes = blocks.get_stored_bytes();
@@ -76,7 +76,7 @@ fn estimate_merge_bytes(blocks: &StreamBlocks, free_bytes: u64) -> u64 {
     let MeasuredRows { row_bytes, stream_bytes, has_garbage, .. } = blocks.measured_rows;
     let growth_bytes = stored_bytes.saturating_sub(stream_bytes);
     // If the measured rows already exceed `free_bytes`, waiting for the next measurement cannot make their merge fit.
-    if needs_measurement(blocks, free_bytes) && row_bytes < free_bytes {
+    if needs_measurement(blocks, free_bytes) && blocks.measured_rows.get_row_bytes_min() < free_bytes {
         examined_estimate.max(row_bytes + growth_bytes)
     } else if has_garbage {
         examined_estimate.max(row_bytes + growth_bytes / GROWTH_DIVISOR)
@@ -136,5 +136,16 @@ mod tests {
         let blocks = StreamBlocks { part_bytes: 400, measured_rows, ..StreamBlocks::default() };
         assert_eq!(estimate_merge_bytes(&blocks, 390), 260 + (400 - 280));
         assert_eq!(estimate_merge_bytes(&blocks, 250), 400 / GROWTH_DIVISOR);
+    }
+
+    #[test]
+    fn reserve_sampled_rows_that_may_fit_once_the_stream_has_garbage() {
+        let sampling_outcome = SamplingOutcome::LittleGarbage;
+        let measured_rows = MeasuredRows { row_bytes: 360, stream_bytes: 360, sampling_outcome, ..Default::default() };
+        let mut blocks = StreamBlocks { part_bytes: 400, measured_rows, ..StreamBlocks::default() };
+        assert_eq!(estimate_merge_bytes(&blocks, 350), 400 / GROWTH_DIVISOR);
+        blocks.measured_rows.mark_sampling_inconclusive();
+        assert_eq!(estimate_merge_bytes(&blocks, 350), 400);
+        assert_eq!(estimate_merge_bytes(&blocks, 200), 400 / GROWTH_DIVISOR);
     }
 }

@@ -35,10 +35,34 @@ pub enum SamplingOutcome {
     Absent,
     /// The sizes are those of the sampling.
     LittleGarbage,
+    /// The sizes are those of the `RowMeasurement`, if there was one.
     Inconclusive,
+    /// The sizes are those of an earlier sampling.
+    InconclusiveAfterLittleGarbage,
+}
+
+impl SamplingOutcome {
+    pub fn is_inconclusive(self) -> bool {
+        matches!(self, Self::Inconclusive | Self::InconclusiveAfterLittleGarbage)
+    }
 }
 
 impl MeasuredRows {
+    /// Returns the least that a merge is expected to write. A sampling counts the rows as their parts store them, with headers.
+    pub fn get_row_bytes_min(&self) -> u64 {
+        match self.sampling_outcome {
+            SamplingOutcome::Absent | SamplingOutcome::Inconclusive => self.row_bytes,
+            SamplingOutcome::LittleGarbage | SamplingOutcome::InconclusiveAfterLittleGarbage => self.row_bytes / 3 * 2,
+        }
+    }
+
+    pub fn mark_sampling_inconclusive(&mut self) {
+        self.sampling_outcome = match self.sampling_outcome {
+            SamplingOutcome::Absent | SamplingOutcome::Inconclusive => SamplingOutcome::Inconclusive,
+            _ => SamplingOutcome::InconclusiveAfterLittleGarbage,
+        };
+    }
+
     /// Keeps the measurement valid after a merge, which changes no row at the head.
     pub fn subtract_freed_bytes(&mut self, freed_bytes: u64) {
         self.stream_bytes = self.stream_bytes.saturating_sub(freed_bytes);

@@ -140,7 +140,7 @@ impl Storage {
         let blocks = self.blocks.streams.get_mut(&stream);
         let Some(blocks) = blocks.filter(|blocks| blocks.get_snapshot_index() == snapshot_index) else { return };
         if is_inconclusive {
-            blocks.measured_rows.sampling_outcome = SamplingOutcome::Inconclusive;
+            blocks.measured_rows.mark_sampling_inconclusive();
         } else {
             blocks.measured_rows = MeasuredRows {
                 row_bytes: stream_bytes - sampling.sample.keys.get_garbage_bytes_max(),
