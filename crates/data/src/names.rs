@@ -1,5 +1,7 @@
 //! Which table or type an SQL name refers to.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 /// The SQL schema of an object whose declaration names none.
@@ -19,6 +21,9 @@ pub struct Names {
     pub database: Option<String>,
     pub tables: Vec<ObjectName>,
     pub types: Vec<ObjectName>,
+    /// The keys of the tables that are declared with `PARTITION BY`, and so have no rows of their own.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub partition_parent_keys: BTreeSet<String>,
 }
 
 /// The SQL name of one table or user-defined type.

@@ -231,6 +231,10 @@ impl Catalog {
             database: Some(self.database.clone()),
             tables: self.tables.iter().map(|table| table.sql_name.build_object_name(&table.name)).collect(),
             types: enum_names.into_iter().map(|(key, name)| name.build_object_name(key)).collect(),
+            partition_parent_keys: (self.tables.iter())
+                .filter(|table| table.list_storage_relations().all(|relation| relation.id != table.id))
+                .map(|table| table.name.clone())
+                .collect(),
         }
     }
 }

@@ -90,8 +90,17 @@ pub enum ParameterError {
 impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         text.error.clone().map_or(Ok(()), Err)?;
-        let BoundStatement { variables, block, columns, order, settings_checksum, collations, clock, field_names } =
-            bind_statement(schema, user_types, &text.tokens)?;
+        let BoundStatement {
+            variables,
+            block,
+            columns,
+            order,
+            settings_checksum,
+            collations,
+            clock,
+            field_names,
+            empty_table_names,
+        } = bind_statement(schema, user_types, &text.tokens)?;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
         let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
         clock.check_plan(&plan)?;
@@ -116,7 +125,9 @@ impl Query {
             partition_count: schema.partition_count,
             settings: schema.settings.clone(),
         };
-        query.fingerprint = query.compute_fingerprint(schema, text, settings_checksum, &collations, &field_names);
+        let names =
+            Vec::from_iter(field_names.into_iter().chain(empty_table_names.iter().map(|it| format!("ONLY {it}"))));
+        query.fingerprint = query.compute_fingerprint(schema, text, settings_checksum, &collations, &names);
         query.plan_revision = query.compute_plan_revision(schema, text);
         Ok(query)
     }
@@ -142,7 +153,7 @@ impl Query {
         text: &QueryText,
         settings_checksum: Option<u64>,
         collations: &BTreeSet<Collation>,
-        field_names: &[String],
+        names: &[String],
     ) -> u64 {
         let mut hasher = Xxh3::new();
         let mut add_field = |field: &str| {
@@ -188,7 +199,7 @@ impl Query {
             }
         }
         collations.iter().for_each(|collation| add_field(&collation.get_fingerprint().to_string()));
-        field_names.iter().for_each(|name| add_field(name));
+        names.iter().for_each(|name| add_field(name));
         hasher.digest()
     }
 

@@ -86,12 +86,16 @@ impl Circuit {
                 let (scope, bindings, hasher) = (step.output_scope, &self.bindings, &resources.hasher);
                 let rows = resources.arrangements[input.arrangement].unreadable_rows.iter_rows(input.pending.start);
                 // The row with the lowest key, so that replicas name the same one.
-                let mut first_reads = FxHashMap::<Slot, (StoredRow, u32)>::default();
+                let mut first_reads = FxHashMap::<(ScopeId, Slot), (StoredRow, u32)>::default();
                 let add_read = |binding, row: &StoredRow, column, output: Option<OutputRow>| {
-                    if first_reads.get(&binding).is_none_or(|(first, _)| row.get_key() < first.get_key())
-                        && !output.is_some_and(|output| self.is_excluded_later(step_id, binding, output))
-                    {
-                        first_reads.insert(binding, (row.clone(), column));
+                    let mut add_reader = |reader| {
+                        if first_reads.get(&reader).is_none_or(|(first, _)| row.get_key() < first.get_key()) {
+                            first_reads.insert(reader, (row.clone(), column));
+                        }
+                    };
+                    match output {
+                        Some(output) => self.visit_readers(step_id, binding, output, &mut add_reader),
+                        None => add_reader((scope, binding)),
                     }
                 };
                 match step.kind {
@@ -106,22 +110,35 @@ impl Circuit {
                     _ => unreachable!("only scans and delta joins read inputs"),
                 }
                 // It replaces any other error, which the value's NULL may have caused.
-                for (binding, (row, column)) in first_reads {
+                for (reader, (row, column)) in first_reads {
                     let error = match self.program.may_read_foreign_rows {
                         true => create_redacted_error(&definition.table, column),
                         false => create_error(&definition.table, &row, column),
                     };
-                    errors.insert((scope, binding), error);
+                    let other_error = errors.entry(reader).or_insert_with(|| error.clone());
+                    if error < *other_error {
+                        *other_error = error;
+                    }
                 }
             }
         }
     }
 
-    /// Returns whether the joins and filters after `producer` drop its `row`, whatever the row's unreadable values are.
-    fn is_excluded_later(&self, producer: StepId, binding: Slot, mut row: OutputRow) -> bool {
+    /// Visits the bindings that the `row` of `producer` may affect. It affects none for which the later joins and filters
+    /// drop it, whatever its unreadable values are.
+    fn visit_readers(
+        &self,
+        producer: StepId,
+        binding: Slot,
+        mut row: OutputRow,
+        visit: &mut dyn FnMut((ScopeId, Slot)),
+    ) {
         let steps = &self.program.steps;
-        for step in std::iter::successors(steps.get(producer), |step| steps.get(step.consumer)).skip(1) {
-            let values = self.bindings.get_environment(steps[producer].output_scope, binding, &row.tuple);
+        let scope = steps[producer].output_scope;
+        let mut step_id = producer;
+        while let Some(step) = steps.get(steps[step_id].consumer) {
+            step_id = steps[step_id].consumer;
+            let values = self.bindings.get_environment(scope, binding, &row.tuple);
             let outcome = match step.kind {
                 StepKind::Operator(operator) => match self.operators[operator].get_predicate() {
                     None => RowOutcome::Unknown,
@@ -133,15 +150,18 @@ impl Circuit {
                 }
                 StepKind::JoinDemand(_) => continue,
                 StepKind::JoinLeft(join) => self.joins[join].trace_left_row(binding, row.id, values),
+                StepKind::JoinRight(join) if let Some(outputs) = self.joins[join].trace_right_row(binding, &row) => {
+                    return outputs.for_each(|(binding, output)| self.visit_readers(step_id, binding, output, visit));
+                }
                 StepKind::Scan(_) | StepKind::JoinRight(_) => RowOutcome::Unknown,
             };
             match outcome {
-                RowOutcome::Excluded => return true,
+                RowOutcome::Excluded => return,
                 RowOutcome::Passed(output) => row = output,
-                RowOutcome::Unknown => return false,
+                RowOutcome::Unknown => break,
             }
         }
-        false
+        visit((scope, binding));
     }
 
     /// Returns whether the circuit has grown enough to pay for [`Circuit::find_oversized_views`].

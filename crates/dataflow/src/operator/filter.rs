@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use livejoin_data::EvaluationError;
 
+use super::unreadable::is_undecided;
 use super::{Context, INSERT, Operator, RETRACT};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, Scalar, Source};
@@ -11,13 +12,16 @@ use crate::tuple::{RowChange, Scalar, Source};
 #[derive(Clone)]
 pub(crate) struct Filter {
     pub predicate: Rc<Scalar>,
+    /// Whether `test_row` passes a row that only an unreadable value can reject. See [`is_undecided`].
+    pub keeps_undecided_rows: bool,
 }
 
 impl Filter {
     #[inline]
     pub fn test_row(&self, binding: Slot, tuple: &[Source], weight: i64, context: &mut Context<'_>) -> bool {
         let is_true = context.try_compute(binding, tuple, weight, |environment, buffers| {
-            Ok(environment.evaluate_predicate(&self.predicate, &buffers.arena)?)
+            Ok(environment.evaluate_predicate(&self.predicate, &buffers.arena)?
+                || self.keeps_undecided_rows && is_undecided(&self.predicate, environment))
         });
         is_true == Some(true)
     }

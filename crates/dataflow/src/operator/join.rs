@@ -215,6 +215,25 @@ impl Join {
         }
     }
 
+    /// Returns the rows that the join yields for the `row` of `right_binding`, with their bindings. Returns `None` for an
+    /// outer join, whose row of NULLs may also depend on `row`, and for a join with keys, which may be unreadable.
+    pub fn trace_right_row(
+        &self,
+        right_binding: Slot,
+        row: &OutputRow,
+    ) -> Option<impl Iterator<Item = (Slot, OutputRow)>> {
+        let join_rows = |slot| {
+            let RowHeader { id, binding, .. } = self.left.get_header(slot);
+            let id = if self.right.is_single_row() { id } else { combine_hashes(id, row.id) };
+            (
+                binding,
+                OutputRow { id, tuple: self.extend_tuple(copy_tuple(self.left.get_sources(slot)), Some(&row.tuple)) },
+            )
+        };
+        let is_traceable = !self.is_left_join && self.keys.is_none();
+        is_traceable.then(|| self.left_slots_by_right_binding.iter(right_binding).map(join_rows))
+    }
+
     #[inline]
     fn is_unmatched(&self, right_binding: Slot) -> bool {
         self.is_left_join && self.right.get_first_slot(right_binding).is_none()

@@ -46,6 +46,15 @@ pub(crate) fn is_rejected(filter: Option<&Scalar>, environment: Environment<'_>)
     })
 }
 
+/// Returns whether the outcome of `filter` may depend on an unreadable value.
+///
+/// Such a row may pass, so that it reaches the joins that can exclude it. If none does, its view fails, so no result
+/// contains it.
+#[cold]
+pub(crate) fn is_undecided(filter: &Scalar, environment: Environment<'_>) -> bool {
+    reads_unreadable_value(filter, environment) && !is_rejected(Some(filter), environment)
+}
+
 pub(crate) fn create_redacted_error(table: &Table, column: u32) -> ViewError {
     let message = format!(
         "column \"{}\" of table \"{}\" cannot be read in a row, which is not named because the query's conditions may \

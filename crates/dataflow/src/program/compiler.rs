@@ -164,7 +164,7 @@ impl<'a> Compiler<'a> {
             }
             plan::Operator::Filter { input, predicate } => {
                 let input = self.compile_keyed_join(node, scope).unwrap_or_else(|| self.compile_node(input, scope));
-                let filter = Filter { predicate: Rc::new(input.resolve(predicate)) };
+                let filter = self.create_filter(input.resolve(predicate));
                 self.add_operator(input, filter)
             }
             plan::Operator::Map { input, columns } => self.compile_map(input, columns, scope),
@@ -190,6 +190,17 @@ impl<'a> Compiler<'a> {
 
     pub fn get_table(&self, scan: &plan::Scan) -> &'a Table {
         self.schema.get_table(scan.table).expect("a scanned table exists")
+    }
+
+    pub fn create_filter(&self, predicate: Scalar) -> Filter {
+        Filter { predicate: Rc::new(predicate), keeps_undecided_rows: self.may_read_foreign_unreadable_values() }
+    }
+
+    pub fn may_read_foreign_unreadable_values(&self) -> bool {
+        let has_unreadable_values = |scan: &plan::Scan| {
+            self.schema.get_table(scan.get_source_table()).is_some_and(|table| table.has_unreadable_values)
+        };
+        self.plan.may_read_foreign_rows && self.plan.list_scans().into_iter().any(has_unreadable_values)
     }
 
     fn compile_map(&mut self, input: &'a Node, columns: &[(Variable, plan::Scalar)], scope: Scope<'a>) -> Relation<'a> {

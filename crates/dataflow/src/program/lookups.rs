@@ -67,7 +67,8 @@ impl<'a> Compiler<'a> {
             LookupKind::Rows
         };
         let right_columns = scan.columns.iter().map(|(column, _)| *column).collect();
-        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner };
+        let keeps_undecided_rows = is_inner && self.may_read_foreign_unreadable_values();
+        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner, keeps_undecided_rows };
 
         let (join, step) = self.find_appendable_join(&relation, &lookup).unwrap_or_else(|| {
             let join = self.program.delta_joins.len();

@@ -11,7 +11,6 @@ use super::shared_orders::compile_sort_column;
 use super::{InputKind, StepKind};
 use crate::Limits;
 use crate::arrangement::{IndexDefinition, IndexKey};
-use crate::operator::filter::Filter;
 use crate::operator::scan::{PageDefinition, PageTarget, RangeCondition, ScanDefinition, find_gate};
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
 use crate::operator::top_k::{TopK, TopKDefinition, WindowBounds};
@@ -82,9 +81,9 @@ impl<'a> Compiler<'a> {
         let range_condition =
             predicate.as_ref().filter(|_| !is_primary && left_width.is_none()).and_then(RangeCondition::from_filter);
         let gate = predicate.as_ref().and_then(find_gate);
-        let filter = predicate.map(|predicate| Filter { predicate: Rc::new(predicate) });
+        let filter = predicate.map(|predicate| self.create_filter(predicate));
         let error_filter = scan.filter.as_ref().filter(|filter| page.is_some() && filter.is_fallible());
-        let error_filter = error_filter.map(|filter| Filter { predicate: Rc::new(relation.resolve(filter)) });
+        let error_filter = error_filter.map(|filter| self.create_filter(relation.resolve(filter)));
         let columns = scan.columns.iter().map(|(column, _)| *column).collect();
         let definition = ScanDefinition {
             number,

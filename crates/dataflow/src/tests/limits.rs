@@ -237,7 +237,6 @@ fn sort_by_a_long_joined_key_in_many_steps() {
 }
 
 #[test]
-#[should_panic(expected = "X1: a union evaluates its select list before an outer condition")]
 fn ignore_an_invalid_value_in_a_union_row_that_a_subquery_excludes() {
     let mut fixture = Fixture::from_query(
         "SELECT number FROM (SELECT team_id, title::int AS number FROM issues UNION ALL SELECT 1, 1) s
@@ -245,7 +244,21 @@ fn ignore_an_invalid_value_in_a_union_row_that_a_subquery_excludes() {
     );
     fixture.subscribe("main", "user=7");
     fixture.commit("put users 7 1 ann; put issues 1 2 1 7 open 1 secret");
-    assert!(fixture.failures.is_empty(), "X1: a union evaluates its select list before an outer condition");
+    assert!(fixture.failures.is_empty());
+    fixture.commit("put users 7 2 ann");
+    assert_eq!(fixture.failures.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "X1: an aggregate evaluates its argument before an outer condition")]
+fn ignore_an_invalid_value_in_a_group_that_a_subquery_excludes() {
+    let mut fixture = Fixture::from_query(
+        "SELECT total FROM (SELECT team_id, sum(title::int) AS total FROM issues GROUP BY team_id) s
+         WHERE (SELECT max(id) FROM users u WHERE u.team_id = s.team_id) = :user",
+    );
+    fixture.subscribe("main", "user=7");
+    fixture.commit("put users 7 1 ann; put issues 1 2 1 7 open 1 secret");
+    assert!(fixture.failures.is_empty(), "X1: an aggregate evaluates its argument before an outer condition");
 }
 
 /// Returns the errors of a view on 200 issues and one user, whose name has 100 kB.

@@ -27,7 +27,10 @@ fn encode_issue(id: i64) -> Vec<u8> {
 
 impl Project {
     pub fn new(sql: &str, issue_count: i64) -> Self {
-        let application = compile_application(&format!("-- name: main\n{sql};"));
+        Self::from_application(compile_application(&format!("-- name: main\n{sql};")), issue_count)
+    }
+
+    pub fn from_application(application: Arc<Application>, issue_count: i64) -> Self {
         let limits = Limits { slice_rows_max: 64, intermediate_rows_max: 5000, ..Limits::default() };
         let mut project = Self {
             query: application.list_queries()[0].clone(),

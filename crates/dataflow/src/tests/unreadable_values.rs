@@ -1,8 +1,9 @@
 //! An unreadable value fails a view only if no later join or condition excludes its row.
 
-use livejoin_data::{Bump, Datum, build_unreadable, encode_row};
+use livejoin_data::{Bump, Datum, Schema, build_unreadable, encode_row};
 use livejoin_progress::{Frontier, Version};
 
+use super::fixture::compile_application;
 use super::pages::Project;
 use crate::ViewEvent;
 
@@ -20,7 +21,10 @@ const TENANT_CONDITIONS: &[(&str, &str)] = &[
 /// Returns whether the view of manager 2 fails, before and after the author of the unreadable comment 1 moves to it.
 fn list_failures(sql: &str) -> [bool; 2] {
     let encode_user = |id: i64, manager_id: i64| encode_row([id.into(), id.into(), Datum::Null, manager_id.into()]);
-    let mut project = Project::new(sql, 2);
+    let application = compile_application(&format!("-- name: main\n{sql};"));
+    let mut schema = Schema::clone(application.get_schema());
+    schema.tables.iter_mut().for_each(|table| table.has_unreadable_values = table.name == "comments");
+    let mut project = Project::from_application(application.replace_schema(schema).into(), 2);
     project.load_table("users", 1..3, |id| encode_user(id, 1));
     let mut comment = encode_row([Datum::Integer(1); 4]);
     comment.extend_from_slice(build_unreadable("too large", 0, &Bump::new()).as_bytes());
@@ -71,9 +75,22 @@ fn fail_if_only_the_unreadable_value_excludes_its_row() {
 }
 
 #[test]
-#[should_panic(expected = "X1: a condition on an unreadable value fails a view whose join excludes its row")]
 fn ignore_a_condition_on_an_unreadable_row_that_a_later_join_excludes() {
-    let template = "SELECT c.id FROM comments c $tables WHERE c.id = 1 AND c.body > 'a' AND $tenant";
+    let templates = [
+        "SELECT c.id FROM comments c $tables WHERE c.id = 1 AND c.body > 'a' AND $tenant",
+        "SELECT c.id FROM comments c $tables WHERE c.issue_id = 1 AND c.body LIKE '%a%' AND $tenant",
+        "SELECT c.id FROM issues i JOIN comments c ON c.id = i.project_id $tables
+         WHERE i.id = 1 AND c.body <> 'a' AND $tenant",
+        "SELECT c.id FROM issues i JOIN comments c ON c.issue_id = i.project_id $tables
+         WHERE i.id = 1 AND c.body <> i.title AND $tenant",
+    ];
+    assert_eq!(list_wrong_statements(&templates), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "X1: an order on an unreadable value fails a view whose join excludes its row")]
+fn ignore_an_order_on_an_unreadable_row_that_a_later_join_excludes() {
+    let template = "SELECT c.id FROM comments c $tables WHERE c.issue_id = 1 AND $tenant ORDER BY c.body LIMIT 5";
     let is_ignored = list_wrong_statements(&[template]).is_empty();
-    assert!(is_ignored, "X1: a condition on an unreadable value fails a view whose join excludes its row");
+    assert!(is_ignored, "X1: an order on an unreadable value fails a view whose join excludes its row");
 }

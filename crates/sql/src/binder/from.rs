@@ -3,7 +3,9 @@
 use livejoin_data::{
     DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_operator, truncate_name,
 };
-use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableWithJoins};
+use sqlparser::ast::{
+    self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableInheritance, TableWithJoins,
+};
 use sqlparser::tokenizer::Location;
 
 use super::query::BoundQuery;
@@ -148,9 +150,11 @@ impl Binder<'_> {
                 with_hints,
                 partitions,
                 with_ordinality: false,
+                inheritance,
                 ..
             } if with_hints.is_empty() && partitions.is_empty() => {
-                (self.bind_named_relation(name, alias.as_ref().map(|alias| &alias.name), scope)?, alias)
+                let is_only = matches!(inheritance, Some(TableInheritance::Only { .. }));
+                (self.bind_named_relation(name, alias.as_ref().map(|alias| &alias.name), is_only, scope)?, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let query = self.bind_query(subquery, if *lateral { lateral_scope } else { scope })?;
@@ -177,6 +181,7 @@ impl Binder<'_> {
         &mut self,
         object_name: &ObjectName,
         alias: Option<&Ident>,
+        is_only: bool,
         scope: Scope<'_>,
     ) -> Result<BoundFrom> {
         let location = self.location;
@@ -223,7 +228,12 @@ impl Binder<'_> {
         let source = RowSource::Table { fields: columns.clone(), key };
         let relation = NamedRelation { name: relation_name, table_key, columns: columns.clone(), source };
         let namespace = Namespace { relations: vec![relation], columns };
-        Ok(BoundFrom { block: Item::Table(reference).into(), namespace, order: Vec::new() })
+        let mut block = Block::from(Item::Table(reference));
+        if is_only && self.schema.names.as_ref().is_some_and(|it| it.partition_parent_keys.contains(&table.name)) {
+            block.add_predicate(Scalar::new_boolean(false));
+            self.empty_table_names.push(table.name.clone());
+        }
+        Ok(BoundFrom { block, namespace, order: Vec::new() })
     }
 
     /// Binds a `WITH` query again for each use, so that each use gets its own predicates and lookups.

@@ -9,6 +9,7 @@ mod clock;
 mod collation;
 mod derivation;
 mod expression;
+mod failure_tests;
 mod fallible_operands;
 mod from;
 mod operator;
@@ -66,6 +67,8 @@ pub(crate) struct BoundStatement {
     pub clock: ClockUses,
     /// Those of the whole rows that the statement converts to JSON.
     pub field_names: Vec<String>,
+    /// The partitioned tables after `ONLY`, of which the statement reads no row.
+    pub empty_table_names: Vec<String>,
 }
 
 pub(crate) fn bind_statement(
@@ -143,6 +146,7 @@ fn bind_syntax_tree(
         collations: binder.collations.used_collations,
         clock: binder.clock,
         field_names: binder.whole_rows.field_names,
+        empty_table_names: binder.empty_table_names,
     })
 }
 
@@ -226,6 +230,7 @@ struct Binder<'a> {
     subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
+    empty_table_names: Vec<String>,
     table_references: Vec<TableReference>,
     /// Columns that take part in name resolution, but that no item defines.
     unsupported_columns: BTreeMap<Variable, &'a UnsupportedObject>,
@@ -256,6 +261,7 @@ impl<'a> Binder<'a> {
             indeterminate_parameters: VariableSet::new(),
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
+            empty_table_names: Vec::new(),
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),
             foreign_columns: BTreeMap::new(),

@@ -32,14 +32,7 @@ impl Conditions {
     /// Inlines the `Map` items into `predicates`, so that a predicate on a computed column can reach a scan.
     pub fn new(items: &[Item], predicates: impl IntoIterator<Item = Scalar>) -> Self {
         let mut conditions = Self::default();
-        for mut predicate in predicates {
-            for item in items.iter().rev() {
-                if let Item::Map(variable, expression) = item
-                    && predicate.count_nodes() + expression.count_nodes() <= INLINED_SIZE_MAX
-                {
-                    predicate.substitute_variables(&|other| (other == *variable).then(|| expression.clone()));
-                }
-            }
+        for predicate in predicates.into_iter().map(|predicate| inline_computed_columns(items, predicate)) {
             scalar::split_conjunction(predicate).into_iter().for_each(|conjunct| conditions.add_predicate(conjunct));
         }
         conditions
@@ -88,6 +81,18 @@ impl Conditions {
         predicates.sort_by_key(Scalar::can_fail);
         predicates
     }
+}
+
+/// Replaces the references to the `Map` items among `items` by their expressions.
+pub(crate) fn inline_computed_columns(items: &[Item], mut scalar: Scalar) -> Scalar {
+    for item in items.iter().rev() {
+        if let Item::Map(variable, expression) = item
+            && scalar.count_nodes() + expression.count_nodes() <= INLINED_SIZE_MAX
+        {
+            scalar.substitute_variables(&|other| (other == *variable).then(|| expression.clone()));
+        }
+    }
+    scalar
 }
 
 /// Lower is shared by more instances, or cheaper.

@@ -15,8 +15,8 @@
 //! predicates, and a subquery below `CASE` keeps its gate. A scalar subquery that reads no column of its block may precede
 //! all of it.
 
-mod block_copy;
-mod conditions;
+pub(crate) mod block_copy;
+pub(crate) mod conditions;
 mod cost;
 mod fallible;
 mod first_rows;
@@ -32,7 +32,8 @@ mod recursions;
 mod rewrite;
 mod scan;
 mod time_windows;
-mod uniqueness;
+mod union_columns;
+pub(crate) mod uniqueness;
 mod window_partitions;
 mod windows;
 

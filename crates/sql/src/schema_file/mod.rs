@@ -199,7 +199,9 @@ impl SchemaFile {
             }
             None => {}
         }
-        self.tables.push(TableDefinition::parse(name, location, cursor, &self.user_types)?);
+        let table = TableDefinition::parse(name, location, cursor, &self.user_types)?;
+        self.declared_names.names.partition_parent_keys.extend(table.has_partition_clause.then(|| table.name.clone()));
+        self.tables.push(table);
         Ok(())
     }
 

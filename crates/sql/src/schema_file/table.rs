@@ -40,6 +40,7 @@ pub(super) struct TableDefinition {
     pub unsupported_cause: Option<String>,
     /// The parts of the names after `INHERITS`.
     pub parent_names: Vec<Vec<String>>,
+    pub has_partition_clause: bool,
 }
 
 pub(super) struct UnsupportedColumn {
@@ -63,8 +64,16 @@ impl TableDefinition {
             bail!(cursor.get_location(), "CREATE TABLE must list the columns of table \"{name}\"");
         }
         let (columns, primary_key, unsupported_columns, unsupported_cause, parent_names) = Default::default();
-        let mut table =
-            Self { name, location, columns, primary_key, unsupported_columns, unsupported_cause, parent_names };
+        let mut table = Self {
+            name,
+            location,
+            columns,
+            primary_key,
+            unsupported_columns,
+            unsupported_cause,
+            parent_names,
+            has_partition_clause: false,
+        };
         if cursor.starts_with_any(&["of"]) {
             table.unsupported_cause = Some("typed tables are not supported".to_owned());
             return Ok(table);
@@ -80,6 +89,7 @@ impl TableDefinition {
         columns.into_iter().try_for_each(|element| table.add_column(element, user_types))?;
         constraints.into_iter().try_for_each(|element| table.add_constraint(element))?;
         while !cursor.is_empty() {
+            table.has_partition_clause |= cursor.starts_with_any(&["partition"]);
             if cursor.consume_any(&["partition by", "using", "tablespace"]) {
                 cursor.read_identifier()?;
             } else if !cursor.consume_any(&["without oids", "with"]) {
