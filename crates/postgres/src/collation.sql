@@ -38,7 +38,10 @@ SELECT json_build_object(
             'version', pg_collation_actual_version(named.oid))
         FROM named),
     'text_cast_type_ids', ARRAY(
-        SELECT castsource::bigint FROM pg_cast WHERE casttarget = 'text'::regtype AND castmethod = 'f'),
+        -- A binary cast yields the stored text, which an output function such as `xml_out` may change.
+        SELECT castsource::bigint FROM pg_cast JOIN pg_type t ON t.oid = castsource JOIN pg_proc p ON p.oid = typoutput
+        WHERE casttarget = 'text'::regtype
+            AND (castmethod = 'f' OR castmethod = 'b' AND prosrc NOT IN ('textout', 'varcharout'))),
     'non_string_json_type_ids', ARRAY(
         SELECT castsource::bigint FROM pg_cast WHERE casttarget IN ('json'::regtype, 'jsonb'::regtype)))
 FROM pg_database d CROSS JOIN LATERAL to_jsonb(d) fields

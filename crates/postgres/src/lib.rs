@@ -14,6 +14,7 @@
 //! | `simulated` | The session of the whole-cluster simulation. No I/O |
 //! | `server`, `status` | Options, threads and HTTP |
 
+mod autovacuum;
 mod catalog;
 mod check;
 mod collation;

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::Deserialize;
 
+use crate::autovacuum::cancel_autovacuums;
 use crate::catalog::CatalogTable;
 use crate::connection::{Connection, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
@@ -176,8 +177,8 @@ async fn extend_publication(
         (false, tables) if tables.is_empty() => format!("CREATE PUBLICATION {name}"),
         (false, tables) => format!("CREATE PUBLICATION {name} FOR TABLE {tables}"),
     };
-    let result = connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await;
-    result.map(drop).map_err(|error| {
+    let result = alter_publication(connection, &sql, &tables).await;
+    result.map_err(|error| {
         // `tables` were read before an earlier attempt published them.
         if error.get_sql_state() == Some(DUPLICATE_OBJECT) {
             return SourceError::CatalogChanged;
@@ -192,9 +193,15 @@ async fn extend_publication(
     })
 }
 
+/// Runs `sql`, which locks the tables with `qualified_names`.
+async fn alter_publication(connection: &mut Connection, sql: &str, qualified_names: &[&str]) -> Result<()> {
+    cancel_autovacuums(connection, qualified_names).await?;
+    connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await.map(drop)
+}
+
 pub(crate) async fn unpublish_table(connection: &mut Connection, qualified_name: &str, name: &SlotName) -> Result<()> {
     let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {qualified_name}", quote_identifier(name.as_str()));
-    let result = connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await;
+    let result = alter_publication(connection, &sql, &[qualified_name]).await;
     result.map_err(|error| SourceError::Setup(format!("{error}\nAs the publication's owner, run: {sql};")))?;
     tracing::info!(table = qualified_name, "removed a table from the publication");
     Ok(())

@@ -113,6 +113,16 @@ fn refuse_comparisons_that_bytes_would_get_wrong() {
 }
 
 #[test]
+fn refuse_the_cast_of_xml_to_text() {
+    let database = Database::start("CREATE TABLE invoices (id integer PRIMARY KEY, team_id bigint, document xml)");
+    let directory = create_application("SELECT document::text FROM invoices");
+    let schema_sql = "CREATE TABLE invoices (id integer PRIMARY KEY, team_id bigint, document text)";
+    std::fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+    let (is_successful, output) = run_check(directory.path(), &database.server.get_url());
+    assert!(!is_successful && output.contains("it has type xml"), "{output}");
+}
+
+#[test]
 fn match_postgres_with_the_rewrites_of_refused_comparisons() {
     let database = Database::start("");
     let (url, mut client) = create_database(&database, "collated", "LOCALE 'en_US.UTF-8'");

@@ -115,11 +115,12 @@ fn query_excluded_row(condition: &str) -> Result<Rows, String> {
 #[test]
 fn ignore_a_row_that_a_later_tenant_condition_excludes() {
     assert!(query_excluded_row("").unwrap().is_empty());
+    assert!(query_excluded_row(" AND i.body IS NOT NULL").unwrap().is_empty());
 }
 
 #[test]
 fn name_no_row_that_a_later_tenant_condition_may_exclude() {
-    let message = query_excluded_row(" AND i.body IS NOT NULL").unwrap_err();
+    let message = query_excluded_row(" AND l.item_id <> length(i.body)").unwrap_err();
     assert!(message.contains("column \"body\" of table \"items\"") && !message.contains("(id)=(1)"), "{message}");
 }
 

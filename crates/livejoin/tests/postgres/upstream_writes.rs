@@ -71,6 +71,28 @@ fn never_wait_for_a_lock_to_publish_a_table() {
 }
 
 #[test]
+fn publish_a_table_that_autovacuum_processes() {
+    // The cost settings make the autovacuum last for minutes.
+    let database = Database::start(&format!(
+        "{SCHEMA_SQL} WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+        INSERT INTO items SELECT generate_series(1, 200000), 1"
+    ));
+    for sql in
+        ["ALTER SYSTEM SET autovacuum = on", "ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()"]
+    {
+        database.execute(sql);
+    }
+    database.execute(
+        "SET statement_timeout = '60s'; DO $$ BEGIN
+            WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'items'::regclass) LOOP PERFORM pg_sleep(0.05); END LOOP;
+        END $$",
+    );
+    let (is_successful, output) =
+        run_check(create_application("SELECT id FROM items").path(), &database.server.get_url());
+    assert!(is_successful, "{output}");
+}
+
+#[test]
 fn unpublish_a_table_that_loses_its_primary_key_or_its_last_query() {
     let schema_sql = format!(
         "{SCHEMA_SQL}; CREATE TABLE unread (id bigint PRIMARY KEY); CREATE PUBLICATION livejoin FOR TABLE items, unread"
