@@ -484,6 +484,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | fixed | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N871 | fixed | [`FROM ONLY` a partitioned table returned its partitions' rows](N871-only-a-partitioned-table.md) |
+| N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
+| N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |
