@@ -120,7 +120,7 @@ fn ignore_a_row_that_a_later_tenant_condition_excludes() {
 
 #[test]
 fn name_no_row_that_a_later_tenant_condition_may_exclude() {
-    let message = query_excluded_row(" AND l.item_id <> length(i.body)").unwrap_err();
+    let message = query_excluded_row(" AND l.item_id <> length(i.body::text)").unwrap_err();
     assert!(message.contains("column \"body\" of table \"items\"") && !message.contains("(id)=(1)"), "{message}");
 }
 
