@@ -12,7 +12,7 @@ ignored a `LIMIT` and an alternative that it did not recognize.
 
 - A `CASE` is a disjunction of its branches. An alternative that reads elements without testing all of them voids the others.
 - A total is an expression that evaluates to at least the array's length, or an aggregate of rows that no claim and no `LIMIT` has removed. The same holds for
-  the rows of `bool_and`. A claim that also restricts the guarded query does not count.
+  the rows of `bool_and`. A claim does not count if the guarded query has one too, or another tested parameter.
 - A column above a `LIMIT` tests only some elements, and a comparison of the array with itself tests none.
 
 **Sound guards.** Earlier fixes refused `array_remove(:ids, 0) = :jwt_ids`. It exempts one constant that its author chose, as the accepted

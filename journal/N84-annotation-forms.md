@@ -15,8 +15,8 @@ That still took `-- requires members, see above` for prose. Now a comment that s
 its clause, or if the named query reads a claim. Only `access` without a colon is exempt, since it also describes what a query reads.
 `protected`, `restricted`, `secured` and `only if` were added after a tester of the operator's tools pointed to them.
 
-`-- access members, see above` was the last form. It is now refused if the named query reads a claim and its name ends the clause, unless the comment is a
-capitalized sentence that refers to no other query or requirement, as `-- Access members, newest first` is.
+`-- access members, see above` was the last form. It is now refused if the named query reads a claim, its name ends the clause, and the rest
+refers to another query or a requirement. `-- Access members, newest first` remains prose.
 
 **Tests.** `sql/tests/guards.rs`, including `refuse_a_requirement_that_starts_with_access_and_has_no_colon`.
 

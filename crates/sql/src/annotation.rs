@@ -144,9 +144,7 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
                 // Of the synonyms, only "access" also describes what a query reads.
                 let is_requirement = match is_synonym {
                     true if key == "access" && !operand.has_separator => {
-                        operand.is_last_word
-                            && query_names.claim_readers.contains(operand.name)
-                            && (!starts_sentence || operand.has_remark)
+                        operand.is_last_word && query_names.claim_readers.contains(operand.name) && operand.has_remark
                     }
                     true => operand.is_last_word || query_names.claim_readers.contains(operand.name),
                     false => is_first_word && !starts_sentence && operand.is_last_word,

@@ -334,7 +334,7 @@ fn compile_query_texts(schema: &Schema, texts: &[QueryText]) -> Vec<Result<Query
             bail!(*location, "query \"{name}\" cannot be a guard, because it has a guard of its own");
         }
         let guard = queries[index].clone()?;
-        check_guard(&query, &guard, texts[index].has_wildcard(), &text.declared_guard_parameters, *location)?;
+        check_guard(&query, &guard, &text.declared_guard_parameters, *location)?;
         Ok(query.attach_guard(guard))
     };
     texts.iter().zip(&queries).map(attach_guard).collect()

@@ -1,7 +1,7 @@
 //! Derives how a plan's rows and values respond when a client adds elements to an array parameter.
 //!
 //! A direction is recorded only for the patterns that test all elements. Any other expression has none, so a guard that
-//! relies on it is refused. A sentinel value that disables a condition is analyzed like an array of all keys.
+//! relies on it is refused.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,6 @@ use crate::element_effect::{Effect, ValueKind};
 use crate::plan::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable, WindowFunction};
 use crate::relation::VariableSet;
 use crate::scalar::ScalarExt;
-use crate::sentinels::is_true_for_value;
 
 const LENGTH_FUNCTIONS: [&str; 4] = ["cardinality", "array_length", "array_upper", "jsonb_array_length"];
 
@@ -26,37 +25,20 @@ pub(crate) fn can_element_remove_rows(
     claims: &VariableSet,
     restrictions: ClaimRestrictions,
 ) -> bool {
-    Analysis { claims: claims.clone(), restrictions, ..Analysis::new(array) }.analyze_node(&plan.root).can_decrease
-}
-
-/// The effects on a plan of the conditions that a sentinel value makes true for every row.
-pub(crate) struct SentinelEffects {
-    pub rows: Effect,
-    pub columns: Vec<Effect>,
-}
-
-/// `sentinel` is a literal of the type of `parameter`.
-pub(crate) fn analyze_sentinel(plan: &Plan, parameter: Variable, sentinel: &Scalar) -> SentinelEffects {
-    let mut analysis = Analysis { sentinel: Some(sentinel.clone()), ..Analysis::new(parameter) };
-    let rows = analysis.analyze_node(&plan.root);
-    SentinelEffects { rows, columns: plan.output.iter().map(|column| analysis.get_effect(*column)).collect() }
+    let variable_effects = BTreeMap::from([(array, Effect { kind: ValueKind::Array, ..Effect::INCREASE })]);
+    Analysis { parameter: array, claims: claims.clone(), restrictions, variable_effects }
+        .analyze_node(&plan.root)
+        .can_decrease
 }
 
 struct Analysis {
     parameter: Variable,
-    sentinel: Option<Scalar>,
     claims: VariableSet,
     restrictions: ClaimRestrictions,
     variable_effects: BTreeMap<Variable, Effect>,
 }
 
 impl Analysis {
-    fn new(parameter: Variable) -> Self {
-        let variable_effects = BTreeMap::from([(parameter, Effect { kind: ValueKind::Array, ..Effect::INCREASE })]);
-        let (sentinel, claims, restrictions) = Default::default();
-        Self { parameter, sentinel, claims, restrictions, variable_effects }
-    }
-
     fn get_effect(&self, variable: Variable) -> Effect {
         self.variable_effects.get(&variable).copied().unwrap_or_default()
     }
@@ -85,7 +67,7 @@ impl Analysis {
                 inputs[0]
             }
             Operator::UnionAll { .. } => Effect::merge_alternatives(inputs),
-            Operator::TopK { offset, .. } if rows.reads_elements && self.sentinel.is_none() => {
+            Operator::TopK { offset, .. } if rows.reads_elements => {
                 // A later condition sees only the elements of the first rows.
                 for column in &node.columns {
                     let effect = self.variable_effects.entry(*column).or_default();
@@ -147,11 +129,6 @@ impl Analysis {
     }
 
     fn analyze_scalar(&self, scalar: &Scalar) -> Effect {
-        if let Some(sentinel) = &self.sentinel
-            && is_true_for_value(scalar, self.parameter, sentinel)
-        {
-            return if scalar.list_variables().len() > 1 { Effect::INCREASE } else { Effect::NONE };
-        }
         let Some((function, arguments)) = scalar.as_call() else {
             return scalar.as_variable().map(|variable| self.get_effect(variable)).unwrap_or_default();
         };
@@ -178,7 +155,7 @@ impl Analysis {
             (Function::Coalesce, _) => Some(Effect::merge_alternatives(effects.to_vec())),
             (Function::IsNull, _) if !effects[0].is_partial && effects[0].kind != ValueKind::OuterColumn => {
                 // An array or an aggregate is NULL whatever the values of the elements are.
-                (self.sentinel.is_none() || effects[0].kind == ValueKind::Array).then_some(Effect::NONE)
+                Some(Effect::NONE)
             }
             (Function::Any(_), _) if !effects[0].is_partial => match_quantifier(effects[0], effects[1]),
             (Function::All(_), _) if !effects[0].is_partial => {
@@ -220,7 +197,7 @@ impl Analysis {
             ("?" | "?|", [list, _]) if has_all_elements(list) => Some(Effect::INCREASE),
             (_, [value, ..]) if LENGTH_FUNCTIONS.contains(&name) && value.kind == ValueKind::Aggregate => Some(*value),
             (_, [value, ..]) if (LENGTH_FUNCTIONS.contains(&name) || name == "length") && has_all_elements(value) => {
-                self.sentinel.is_none().then_some(Effect::NONE)
+                Some(Effect::NONE)
             }
             _ => None,
         }
@@ -243,7 +220,7 @@ impl Analysis {
             }
             ValueKind::Array => {
                 let is_empty_test = is_equality && right.as_literal().and_then(Datum::as_str) == Some("");
-                return (is_empty_test && self.sentinel.is_none()).then_some(Effect::NONE);
+                return is_empty_test.then_some(Effect::NONE);
             }
             ValueKind::Aggregate => right_effect.is_total_aggregate() || self.is_total(right),
             _ => false,

@@ -3,26 +3,18 @@
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
-use crate::array_effects::{analyze_sentinel, can_element_remove_rows};
+use crate::array_effects::can_element_remove_rows;
 use crate::claim_restrictions::ClaimRestrictions;
-use crate::element_effect::Effect;
 use crate::error::{Result, bail, format_suggestion};
-use crate::guard_rows::{always_has_row, find_untested_parameter, list_lookup_constants, may_return_false};
+use crate::guard_rows::{always_has_row, find_untested_parameter, may_return_false};
 use crate::parameter_uses::{is_empty_for_null, is_list, is_optional, reads_all_elements};
-use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
+use crate::plan::{JoinKind, Node, Operator, Variable};
 use crate::query::{Parameter, Query};
 use crate::relation::VariableSet;
-use crate::sentinels::list_sentinel_candidates;
+use crate::sentinels::find_common_sentinel;
 
 /// `declared_names` are the parameters after `with` in the annotation of `guarded`, which is at `location`.
-/// `has_wildcard` tells that the select list of `guard` may contain `*`.
-pub(crate) fn check_guard(
-    guarded: &Query,
-    guard: &Query,
-    has_wildcard: bool,
-    declared_names: &[String],
-    location: Location,
-) -> Result<()> {
+pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[String], location: Location) -> Result<()> {
     let guard_name = &guard.name;
     if always_has_row(&guard.plan) {
         bail!(
@@ -30,7 +22,7 @@ pub(crate) fn check_guard(
             "guard query \"{guard_name}\" always returns a row, so it would allow everyone; put its condition in WHERE"
         );
     }
-    if may_return_false(&guard.plan, &list_identity_columns(guard, has_wildcard)) {
+    if may_return_false(&guard.plan) {
         bail!(
             location,
             "guard query \"{guard_name}\" selects a boolean, but any row allows access, also one that is false; put its \
@@ -94,16 +86,6 @@ pub(crate) fn check_guard(
     Ok(())
 }
 
-/// Returns the selected columns that only repeat a claim, if `guard` merely looks up the client's own row by its claims.
-/// A boolean that is named beside them is then the guard's only test.
-fn list_identity_columns(guard: &Query, has_wildcard: bool) -> VariableSet {
-    let claims = list_claims(guard);
-    if has_wildcard || claims.len() < guard.parameters.len() {
-        return VariableSet::new();
-    }
-    list_lookup_constants(&guard.plan.root, &claims)
-}
-
 /// Returns whether a JSON value that is valid for both types has the same value in both.
 fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
     // A `varchar(n)` drops trailing spaces beyond its length.
@@ -120,18 +102,19 @@ fn is_one_element_sufficient(guarded: &Query, guard: &Query, name: &str) -> bool
     if !matches!(guard.plan.get_type(parameter), DataType::Array(_)) && !is_encoded_list {
         return false;
     }
-    // If a claim restricts the query too, the guard need not test the elements that a claim excludes.
+    // The guard need not test the elements that another condition of the query excludes.
     let claims = list_claims(guard);
-    let restrictions = match is_restricted_by_claim(guarded, name) {
+    let restrictions = match may_be_confined(guarded, guard, name) {
         true => ClaimRestrictions::default(),
         false => ClaimRestrictions::new(&guard.plan, parameter, &claims),
     };
     !can_element_remove_rows(&guard.plan, parameter, &claims, restrictions)
 }
 
-fn is_restricted_by_claim(query: &Query, name: &str) -> bool {
-    ClaimRestrictions::new(&query.plan, get_parameter_variable(query, name), &list_claims(query))
-        .is_node_restricted(&query.plan.root)
+/// Returns whether `guarded` has a claim, or a parameter other than `name` that `guard` tests.
+fn may_be_confined(guarded: &Query, guard: &Query, name: &str) -> bool {
+    let is_tested = |parameter: &Parameter| guard.parameters.iter().any(|other| other.name == parameter.name);
+    guarded.parameters.iter().any(|it| it.claim.is_some() || it.name != name && is_tested(it))
 }
 
 fn list_claims(query: &Query) -> VariableSet {
@@ -141,17 +124,12 @@ fn list_claims(query: &Query) -> VariableSet {
 
 /// Returns a value of the parameter `name`, as SQL, for which `guarded` reads all keys and one key satisfies `guard`.
 fn find_shared_sentinel(guarded: &Query, guard: &Query, name: &str) -> Option<String> {
-    let [guarded_parameter, guard_parameter] = [guarded, guard].map(|query| get_parameter_variable(query, name));
-    let reads_all_keys = |effect: &Effect| effect.reads_elements && !effect.is_partial;
-    let is_shared_sentinel = |value: &Scalar| {
-        let guard_rows = analyze_sentinel(&guard.plan, guard_parameter, value).rows;
-        guard_rows.can_increase && !guard_rows.can_decrease && {
-            let effects = analyze_sentinel(&guarded.plan, guarded_parameter, value);
-            !effects.rows.is_partial && effects.columns.iter().chain([&effects.rows]).any(reads_all_keys)
-        }
-    };
-    let value = list_sentinel_candidates(&guarded.plan, guarded_parameter).into_iter().find(is_shared_sentinel)?;
-    (!is_restricted_by_claim(guarded, name)).then(|| value.map_columns(&mut |_| name).to_string())
+    let has_other_parameter = guard.parameters.iter().any(|it| it.claim.is_none() && it.name != name);
+    if has_other_parameter || may_be_confined(guarded, guard, name) {
+        return None;
+    }
+    let [guarded, guard] = [guarded, guard].map(|query| (&query.plan, get_parameter_variable(query, name)));
+    Some(find_common_sentinel(guarded, guard)?.map_columns(&mut |_| name).to_string())
 }
 
 fn get_parameter_variable(query: &Query, name: &str) -> Variable {

@@ -11,41 +11,13 @@ pub(crate) fn always_has_row(plan: &Plan) -> bool {
     RowFacts::default().analyze_node(&plan.root)
 }
 
-/// Returns whether `plan` selects only booleans beside `ignored_columns`, none of which is known to be true.
-pub(crate) fn may_return_false(plan: &Plan, ignored_columns: &VariableSet) -> bool {
+/// Returns whether `plan` selects only booleans, none of which is known to be true.
+pub(crate) fn may_return_false(plan: &Plan) -> bool {
     let mut facts = RowFacts::default();
     facts.analyze_node(&plan.root);
     let may_be_false =
         |column: &Variable| *plan.get_type(*column) == DataType::Boolean && !facts.is_column_true(*column);
-    let is_ignored =
-        |column: &&Variable| ignored_columns.contains(column) && *plan.get_type(**column) != DataType::Boolean;
-    let columns = Vec::from_iter(plan.output.iter().filter(|column| !is_ignored(column)));
-    !columns.is_empty() && columns.into_iter().all(may_be_false)
-}
-
-/// Returns the columns whose values follow from `claims`, if `node` is one lookup by them without a further condition.
-pub(crate) fn list_lookup_constants(node: &Node, claims: &VariableSet) -> VariableSet {
-    let is_claim = |value: &Scalar| {
-        let variables = value.list_variables();
-        !variables.is_empty() && variables.is_subset(claims)
-    };
-    match &node.operator {
-        Operator::Scan(scan) if scan.filter.is_none() && scan.key.iter().all(|(_, value)| is_claim(value)) => {
-            let keys = scan.columns.iter().filter(|(index, _)| scan.key.iter().any(|(key, _)| key == index));
-            keys.map(|(_, column)| *column).chain(claims.iter().copied()).collect()
-        }
-        Operator::Map { input, columns } => {
-            let mut constants = list_lookup_constants(input, claims);
-            for (column, value) in columns {
-                if !constants.is_empty() && value.list_variables().is_subset(&constants) {
-                    constants.insert(*column);
-                }
-            }
-            constants
-        }
-        Operator::TopK { input, .. } => list_lookup_constants(input, claims),
-        _ => VariableSet::new(),
-    }
+    !plan.output.is_empty() && plan.output.iter().all(may_be_false)
 }
 
 /// Returns the index of a parameter or claim that has no effect on whether `plan` has a row, unless it is only selected.

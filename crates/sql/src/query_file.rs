@@ -169,11 +169,6 @@ impl QueryText {
         selects_constant && self.tokens.iter().any(|token| matches!(token.token, Token::Placeholder(_)))
     }
 
-    /// Also true for a multiplication and for `count(*)`.
-    pub fn has_wildcard(&self) -> bool {
-        self.tokens.iter().any(|token| token.token == Token::Mul)
-    }
-
     fn reads_claim(&self) -> bool {
         let is_claim =
             |token: &Token| matches!(token, Token::Placeholder(name) if has_claim_prefix(name.trim_start_matches(':')));

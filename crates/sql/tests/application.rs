@@ -374,6 +374,12 @@ fn accept_a_guard_that_skips_only_the_elements_which_a_claim_excludes_from_the_q
         -- name: result\n-- allow: guard
         SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team";
     compile_files(SCHEMA, queries, None).unwrap();
+    let queries = "-- name: guard
+        SELECT 1 FROM issues i JOIN issues j ON j.team_id = i.team_id AND j.title = :jwt_sub
+        WHERE i.id = ANY(:ids) AND i.team_id = :team_id HAVING bool_and(i.body IS NULL);
+        -- name: result\n-- allow: guard
+        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :team_id";
+    compile_files(SCHEMA, queries, None).unwrap();
 }
 
 #[test]
