@@ -9,7 +9,7 @@ For up to 1 s after the log server rejoined, old rows were not `stale`, and a de
 no contact with a leader, but the contact returns before it has applied the new epoch.
 
 **Fix.** A primary's attestation holds for at most 300 ms after the last heartbeat that reached a quorum. That is one that a majority of the voters
-answered, or a server that has reported its leadership for 2 s without interruption. The PostgreSQL source attests its own observations, and is unchanged.
+answered, or a server that has reported its leadership for 2 s without interruption. The PostgreSQL source needed the same limit: [N850](N850-deposed-source-attests-old-rows.md).
 
 **Rejected.** Counting only a majority: a primary that reaches only the leader keeps its epoch, and its results would be stale. Counting any leader:
 after a pause, a deposed one still reports that it leads. Periodic epoch confirmations: they also drive the detection of stalls and slow leaders.

@@ -503,6 +503,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N891 | fixed | [during a DNS outage, nodes do not reconnect](N891-dns-outage-stops-reconnections.md) |
 | N893 | fixed | [the commands refuse a self-signed authority](N893-self-signed-authority.md) |
 | N870 | fixed | [the test for overloads stops the stream for each query](N870-overload-test-stalls-the-stream.md) |
+| N850 | fixed | [a deposed PostgreSQL source attests old rows](N850-deposed-source-attests-old-rows.md) |
+| N872 | fixed | [`DROP COLUMN` is applied to the versions before it](N872-early-drop-column.md) |
+| N874 | **open** | [a dropped column beside other changes looks like a swap of names](N874-dropped-column-looks-like-a-swap.md) |
+| N876 | fixed | [a migration's second transaction is noticed late](N876-second-transaction-noticed-late.md) |
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 | N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |

@@ -48,7 +48,8 @@ SELECT json_build_object(
             'has_row_security', tree.has_row_security,
             'is_filtered', tree.is_filtered,
             'is_row_security_active', row_security_active(c.oid),
-            'is_schema_usable', has_schema_privilege(n.oid, 'USAGE'),
+            -- A privilege is NULL if its object was dropped after the snapshot, which the next catalog check finds.
+            'is_schema_usable', has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE,
             'estimated_row_count', tree.estimated_row_count,
             'relations', tree.relations,
             'primary_key', CASE WHEN NOT k.condeferrable
@@ -74,7 +75,7 @@ SELECT json_build_object(
                         SELECT CASE WHEN pg_collation_is_visible(l.oid) THEN collname::text
                             ELSE (SELECT nspname FROM pg_namespace WHERE oid = collnamespace) || '.' || collname END
                         FROM pg_collation l WHERE l.oid = a.attcollation AND collprovider <> 'd'),
-                    'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT'),
+                    'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT') IS NOT FALSE,
                     'generation', CASE WHEN d.oid IS NOT NULL THEN :generation END,
                     'revision', concat_ws(' ', a.xmin, d.oid, copies.revision),
                     'data_type', (

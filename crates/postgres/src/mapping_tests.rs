@@ -59,3 +59,18 @@ fn report_no_setup_error_for_a_table_that_an_earlier_attempt_published() {
         assert!(matches!(result, Err(SourceError::CatalogChanged)), "{result:?}");
     });
 }
+
+#[test]
+fn read_a_catalog_whose_column_is_dropped_after_the_snapshot() {
+    check_mapping("ALTER TABLE items ADD note text", async |connection, mapping| {
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await.unwrap();
+        let mut other_connection = Connection::open_for_queries(connection.get_url(), "test").await.unwrap();
+        other_connection.execute("ALTER TABLE public.items DROP note").await.unwrap();
+        // A lock makes the session process the invalidation of its catalog cache.
+        connection.execute("SELECT FROM public.items").await.unwrap();
+        let queries_sql = mapping.application.get_queries_sql().to_owned();
+        let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+        let catalog = Catalog::read(connection, &"test".parse().unwrap(), &source).await.unwrap();
+        assert_eq!(catalog.tables.iter().find(|table| table.name == "items").unwrap().columns.len(), 2);
+    });
+}

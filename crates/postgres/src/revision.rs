@@ -30,7 +30,8 @@ pub(crate) struct TableRevision {
     pub relations: BTreeMap<u32, RelationRevision>,
     /// The stored columns, by index.
     pub columns: BTreeMap<usize, ColumnRevision>,
-    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation or type.
+    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation or type,
+    /// or a query another meaning.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collation_change_lsn: Option<u64>,
     /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.
@@ -39,6 +40,9 @@ pub(crate) struct TableRevision {
     /// False if an earlier release has copied the rows, which missed some stale values.
     #[serde(default)]
     has_verified_values: bool,
+    /// Of the table in PostgreSQL, including the dropped ones. `None` if an earlier release has stored the revision.
+    #[serde(default)]
+    column_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +166,7 @@ impl TableRevision {
             collation_change_lsn: None,
             has_stale_values: false,
             has_verified_values: true,
+            column_count: Some(list_column_names(mapping).len()),
         }
     }
 
@@ -226,6 +231,14 @@ impl TableRevision {
             new.has_unreadable_value = old.has_unreadable_value;
             new.has_omitted_value = old.has_omitted_value;
             new.check_readable(*index, mapping)?;
+        }
+        // A query such as `SELECT *` compiles with and without a column that is gone, which may also have been added since.
+        let has_column = |(index, old): (&usize, &ColumnRevision)| {
+            mapping.upstream.columns.iter().any(|column| column.number == index + 1 && column.name == old.name)
+        };
+        let mut added_names = list_column_names(mapping).iter().skip(self.column_count.unwrap_or(usize::MAX));
+        if !self.columns.iter().all(has_column) || added_names.any(Option::is_none) {
+            next.collation_change_lsn = Some(mapping.catalog_lsn);
         }
         if next.columns.len() < self.columns.len() && next.has_omitted_values() {
             return Err("it has fewer columns, so a value that was omitted from a large row may fit".to_owned());
@@ -329,6 +342,12 @@ impl ColumnRevision {
             None
         }
     }
+}
+
+/// Returns `Relation::column_names` of the table itself.
+fn list_column_names(mapping: &TableMapping) -> &[Option<String>] {
+    let root = mapping.upstream.relations.iter().find(|relation| relation.id == mapping.upstream.id);
+    root.map_or(&[], |root| &root.column_names)
 }
 
 /// Returns whether a column of `data_type` can get another order or text form, and the former one again, in the same file.

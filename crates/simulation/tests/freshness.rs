@@ -5,14 +5,19 @@ use std::time::Duration;
 
 use livejoin_cluster::Role;
 use livejoin_protocol::client::StaleCause;
-use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, View, heal_faults};
+use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, Upstream, View, heal_faults};
 use livejoin_test_network::LinkLimits;
 
 const PARTITION_COUNT: u32 = 16;
 
 /// Starts one tab per gateway, with a query that reads `comments` and one that does not.
 fn start_simulation(is_generating: bool) -> Simulation {
+    start_simulation_with_upstream(Upstream::Primary, is_generating)
+}
+
+fn start_simulation_with_upstream(upstream: Upstream, is_generating: bool) -> Simulation {
     let config = SimulationConfig {
+        upstream,
         partition_count: PARTITION_COUNT,
         gateway_count: 2,
         tab_count: 2,
@@ -67,6 +72,33 @@ fn stay_stale_when_the_log_server_of_a_deposed_primary_rejoins() {
     for _ in 0..100 {
         simulation.run_for(Duration::from_millis(50));
         assert!(simulation.tabs[0].get_stale_cause().is_some(), "the deposed primary made the tab current");
+    }
+}
+
+/// The standby is stopped, since it would end the active source's connection to the only modeled server.
+#[test]
+fn stay_stale_when_the_log_server_of_a_source_without_a_quorum_rejoins() {
+    let mut simulation = start_simulation_with_upstream(Upstream::Postgres, false);
+    let log_server = simulation.cluster.find_log_leader().unwrap();
+    let mut minority = vec![log_server];
+    for source in simulation.cluster.list_nodes(Role::Primary) {
+        match simulation.cluster.get_status(source)["state"] == "streaming" {
+            true => minority.push(source),
+            false => simulation.cluster.crash_process(source, false),
+        }
+    }
+    minority.extend(simulation.cluster.list_nodes(Role::Engine).chain(simulation.cluster.list_nodes(Role::Gateway)));
+    let majority: Vec<_> = (0..simulation.cluster.hosts.len()).filter(|node| !minority.contains(node)).collect();
+    partition_nodes(&mut simulation, &minority, &majority);
+    simulation.run_for(Duration::from_secs(6));
+    assert_eq!(simulation.cluster.get_status(minority[1])["state"], "streaming");
+
+    simulation.cluster.hosts[log_server].is_disk_stalled = true;
+    simulation.cluster.network.heal_partitions();
+    partition_nodes(&mut simulation, &minority[1..], &majority);
+    for _ in 0..100 {
+        simulation.run_for(Duration::from_millis(50));
+        assert!(simulation.tabs[0].get_stale_cause().is_some(), "the source made the tab current");
     }
 }
 

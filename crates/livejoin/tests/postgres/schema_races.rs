@@ -550,6 +550,60 @@ fn apply_a_collation_to_no_earlier_version() {
     script.check_results();
 }
 
+const WHOLE_ROW_QUERY: &str = "SELECT to_jsonb(i)::text AS item FROM items i";
+
+/// Commits `first_sql`, many updates and `last_sql` while the source is paused, and compares every delivered version.
+fn check_migration_under_lag(query_sql: &'static str, first_sql: &str, last_sql: &str) {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, extra text, first text, second text);
+        INSERT INTO items VALUES (1, 1, 'a', 'b', 'c')";
+    let mut script = Script::start(schema_sql, query_sql, &[]);
+    let source = pause_source(&mut script);
+    script.commit_transaction(first_sql);
+    // Each of these fills a batch of the stream.
+    for _ in 0..20 {
+        script.commit_transaction(
+            "UPDATE items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script.commit_transaction(last_sql);
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    script.check_results();
+}
+
+#[test]
+fn apply_a_dropped_column_to_no_earlier_version() {
+    check_migration_under_lag(WHOLE_ROW_QUERY, "UPDATE items SET id = 2", "ALTER TABLE items DROP extra");
+}
+
+#[test]
+fn apply_a_dropped_column_that_shifts_an_alias_to_no_earlier_version() {
+    let query_sql = "SELECT a, d || (SELECT max(second) FROM items) AS text FROM (SELECT * FROM items) i (a, b, c, d)";
+    check_migration_under_lag(query_sql, "UPDATE items SET id = 2", "ALTER TABLE items DROP extra");
+}
+
+#[test]
+fn deliver_no_version_without_a_column_that_was_added_and_dropped_between_two_checks() {
+    check_migration_under_lag(WHOLE_ROW_QUERY, "ALTER TABLE items ADD note text", "ALTER TABLE items DROP note");
+}
+
+#[test]
+fn apply_a_time_zone_to_no_earlier_version() {
+    let query_sql = "SELECT to_timestamp(id)::text AS time FROM items";
+    let zone_sql =
+        "ALTER ROLE postgres SET TimeZone = 'Asia/Tokyo'; SET TimeZone = 'Asia/Tokyo'; UPDATE items SET id = 0";
+    check_migration_under_lag(query_sql, "UPDATE items SET id = 2", zone_sql);
+}
+
+#[test]
+#[should_panic(expected = "N874: a dropped column beside many updates of another one copies the table")]
+fn follow_a_dropped_column_beside_updates_that_fill_a_catalog_page() {
+    let mut script = start_unpartitioned_script("ALTER TABLE items ADD unread text");
+    let sql = format!("{} ALTER TABLE items DROP unread", "ALTER TABLE items ALTER id SET STATISTICS 7;".repeat(200));
+    let copy_count = count_copies_after(&mut script, &[&sql]);
+    assert_eq!(copy_count, 0, "N874: a dropped column beside many updates of another one copies the table");
+}
+
 #[test]
 fn copy_after_a_reverted_change_of_a_column_with_writes_in_between() {
     let mut script =

@@ -32,6 +32,9 @@ use crate::tables::CatalogCheck;
 const RETRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const RETRY_DURATION_FACTOR: u32 = 10;
 
+/// While queries wait for the next transaction of a migration, which `--migration-timeout` bounds, the reads may take half of the time.
+const MIGRATION_RETRY_INTERVAL_MIN: Duration = Duration::from_millis(250);
+
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
 pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
@@ -128,7 +131,7 @@ impl CatalogWatcher {
         if self.is_blocked {
             connection.execute("ROLLBACK").await?;
         }
-        let retry_at = Instant::now() + RETRY_INTERVAL_MIN.max(RETRY_DURATION_FACTOR * started_at.elapsed());
+        let retry_at = Instant::now() + compute_retry_interval(started_at.elapsed(), false);
         if self.is_blocked {
             self.read_at = Some(retry_at);
             return Ok(());
@@ -144,6 +147,9 @@ impl CatalogWatcher {
         let has_new_refusal = !refused_names.is_subset(&self.mapping.list_refused_names());
         self.refusal_timer.set_refused_queries(refused_names, Instant::now());
         let is_refusal_delayed = self.refusal_timer.is_refusal_delayed(config.migration_timeout, Instant::now());
+        if is_refusal_delayed {
+            self.read_at = Some(Instant::now() + compute_retry_interval(started_at.elapsed(), true));
+        }
         // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that.
         if is_refusal_delayed && has_new_refusal && sources.target.is_none() {
             self.is_blocked = true;
@@ -152,6 +158,14 @@ impl CatalogWatcher {
         self.mapping = sources.current.clone();
         link.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
         self.guard.replace_with(connection, guard).await
+    }
+}
+
+/// Returns the time between a read of the catalog that took `read_duration` and the next one.
+fn compute_retry_interval(read_duration: Duration, is_refusal_delayed: bool) -> Duration {
+    match is_refusal_delayed {
+        true => MIGRATION_RETRY_INTERVAL_MIN.max(read_duration),
+        false => RETRY_INTERVAL_MIN.max(RETRY_DURATION_FACTOR * read_duration),
     }
 }
 
@@ -284,5 +298,12 @@ mod tests {
             let schema = livejoin_runtime::block_on_local(read_schema).unwrap();
             assert_eq!(Vec::from_iter(schema.tables.iter().map(|table| &table.name)), expected_names, "{query_sql}");
         }
+    }
+
+    #[test]
+    fn read_the_catalog_again_within_its_own_duration_during_a_migration() {
+        let read_duration = Duration::from_millis(600);
+        let intervals = [true, false].map(|is_delayed| compute_retry_interval(read_duration, is_delayed));
+        assert_eq!(intervals, [read_duration, 10 * read_duration]);
     }
 }

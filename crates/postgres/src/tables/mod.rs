@@ -229,8 +229,34 @@ impl Tables {
             self.update_copies(replica, |copy, _| by_id.get(&copy.id).map_or(Ok(()), |it| copy.set_mapping(it)));
         }
         self.remove_copies(replica, |tables, copy| !copy.is_live && tables.find_copy_cause(&copy.mapping).is_none());
+        self.delay_changed_queries(replica);
         self.is_deploy_due = true;
         self.rebuild_routes();
+    }
+
+    /// Makes each deployed query that the catalog has given another meaning wait until the stream has reached that catalog.
+    fn delay_changed_queries(&mut self, replica: &Replica) {
+        let current = self.mappings.current.clone();
+        let queries_sql = current.application.get_queries_sql();
+        let Some(deployed) = replica.get_application().filter(|it| it.get_queries_sql() == queries_sql) else { return };
+        for query in current.application.list_queries() {
+            if !deployed.get_query(&query.name).is_ok_and(|old| old.fingerprint != query.fingerprint) {
+                continue;
+            }
+            let used_columns = query.list_used_columns();
+            let tables = current.tables.iter().filter(|mapping| used_columns.contains_key(&mapping.table.id));
+            let names = Vec::from_iter(tables.map(|mapping| mapping.table.name.as_str()));
+            // One waiting table is enough, and a new copy is newer than the catalog.
+            let is_waiting = |name: &&str| {
+                self.find_copy(name, true)
+                    .is_none_or(|it| it.revision.collation_change_lsn >= Some(current.catalog_lsn))
+            };
+            if !names.iter().any(is_waiting)
+                && let Some(copy) = self.copies.iter_mut().find(|it| it.is_live && names.contains(&it.get_name()))
+            {
+                Arc::make_mut(&mut copy.revision).collation_change_lsn = Some(current.catalog_lsn);
+            }
+        }
     }
 
     /// Abandons the pending deploy.

@@ -293,7 +293,7 @@ impl Tables {
         let Some(copy) = self.find_copy(name, true) else { return Some(mapping.describe_missing_rows()) };
         let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
         let collation_reason =
-            copy.revision.collation_change_lsn.map(|_| "the collation or type of a column may have changed");
+            copy.revision.collation_change_lsn.map(|_| "the definition of a column may have changed");
         copy.find_wait_reason().or(collation_reason).or(is_altered.then_some("an open transaction has altered it"))
     }
 
