@@ -432,13 +432,19 @@ impl PastResults {
 
     /// Returns whether `evaluate_results` can make progress, once the requests for the store have been taken.
     pub fn has_runnable_read(&self) -> bool {
-        !self.refused_requests.is_empty() || self.reads.values().any(PastRead::is_runnable)
+        !self.refused_requests.is_empty() || self.choose_runnable_read().is_some()
     }
 
     /// Returns the runnable read whose next tenant has waited longest for a turn, or the oldest while memory is low.
     ///
     /// No limit counts operator state, so a read that has some continues, and reads alternate only between requests.
+    /// While memory is low, the others also wait for its disk reads.
     fn choose_runnable_read(&self) -> Option<SnapshotId> {
+        if self.memory_pressure != MemoryPressure::Normal
+            && let Some((snapshot, read)) = self.reads.iter().find(|(_, read)| read.has_operator_state)
+        {
+            return read.is_runnable().then_some(*snapshot);
+        }
         let find_last_turn = |read: &PastRead| {
             let request = read.requests.last().filter(|_| self.memory_pressure == MemoryPressure::Normal)?;
             self.served_tenants.iter().position(|tenant| *tenant == request.fetch.tenant).map(Reverse)
@@ -879,6 +885,23 @@ mod tests {
         resumes.evaluate_results(&[]);
         let read_indexes = Vec::from_iter(resumes.fetches.iter().map(|fetch| fetch.request.request_id / 100));
         assert_eq!(read_indexes, [[0; 100], [1; 100]].concat());
+    }
+
+    #[test]
+    fn start_no_evaluation_beside_one_that_waits_for_the_disk_while_memory_is_low() {
+        for (pressure, expected_count) in [(MemoryPressure::Normal, 4), (MemoryPressure::High, 1)] {
+            let mut resumes = StoredResumes::new((1..=4).map(|timeline| Version::new(timeline, 5)));
+            resumes.results.memory_pressure = pressure;
+            for snapshot in resumes.start_reads(0) {
+                resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
+            }
+            let mut request_count = 0;
+            while resumes.results.has_runnable_read() {
+                resumes.results.evaluate_results();
+                request_count += resumes.results.take_read_requests().len();
+            }
+            assert_eq!(request_count, expected_count, "{pressure:?}");
+        }
     }
 
     #[test]
