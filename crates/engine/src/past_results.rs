@@ -548,11 +548,17 @@ fn find_base(
     if timelines.is_discarded(through) {
         return None;
     }
-    // A rewind lowers `last_change_position` of a base that still holds the discarded changes.
-    let is_in_history = |base: &BaseVersion| base.proof.is_some() && !timelines.is_discarded(base.version);
+    let get_surviving_position =
+        |base: &BaseVersion| timelines.get_surviving_position(base.version, timelines.get_current_timeline());
+    // A rewind lowers `last_change_position` of a later base that still holds the discarded changes, but that has no proof.
+    let is_in_history =
+        |base: &BaseVersion| base.proof.is_some() && base.last_change_position <= get_surviving_position(base);
     let handle = bases.find_base(input, oldest, columns, is_in_history)?;
     let base = handle.get_version();
-    Some((handle, HeldRows { version: base.version, proof: base.proof? }))
+    Some((
+        handle,
+        HeldRows { version: Version::new(base.version.timeline, get_surviving_position(&base)), proof: base.proof? },
+    ))
 }
 
 #[cfg(test)]

@@ -315,6 +315,27 @@ fn resume_from_below_a_rewind_that_exceeds_the_history() {
 }
 
 #[test]
+fn resume_from_a_base_whose_version_is_discarded_without_any_of_its_changes() {
+    let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    for id in 1..=4 {
+        commit_operations(&mut simulation, vec![Operation::create_insert(Table::Users, -id, &[(Column::TeamId, 7)])]);
+    }
+    simulation.run_for(SECOND);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    simulation.cluster.crash_process(node, false);
+    simulation.cluster.hosts[node].disk = Default::default();
+    heal_faults(&mut simulation);
+    simulation.run_for(10 * SECOND);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    simulation.run_for(10 * SECOND);
+    // This change reuses a position below the version of the base.
+    commit_operations(&mut simulation, vec![create_issue(9000, 0)]);
+    simulation.verify_convergence();
+    assert!(!is_reset_across_further_column(&mut simulation));
+}
+
+#[test]
 fn resume_from_the_newest_base_after_a_rollback_restores_a_column() {
     let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
     limit_changes_after_base(&mut simulation);

@@ -249,7 +249,7 @@ impl Store {
     }
 
     /// Returns the newest base with `columns` whose `last_change_position` is at or below that of `version`, and for which
-    /// `is_in_history` holds. That must check that no fork has discarded the base.
+    /// `is_in_history` holds. That must check that no fork has discarded a change of the base.
     pub fn find_base(
         &self,
         input: InputId,
