@@ -897,6 +897,23 @@ fn fetch_a_backlog_part_from_every_replica_at_once_if_the_source_lacks_it() {
 }
 
 #[test]
+#[should_panic(expected = "N852: a load stays on a slow log server")]
+fn move_a_load_from_a_slow_server_to_an_idle_one() {
+    let mut script = Script::start(1 << 20);
+    script.request_follow();
+    script.acknowledge_follow();
+    script.network.receiving_links.push(LinkId(script.network.link_count));
+    script.network.arrival_time = Some(script.network.now + Duration::from_secs(60));
+    for _ in 0..100 {
+        script.network.now += Duration::from_millis(100);
+        (1..=3).for_each(|live_link| script.send_batch(LinkId(live_link), None, Vec::new()));
+    }
+    let requests = script.network.requests.iter();
+    let load_count = requests.filter(|(_, request)| matches!(request, ReaderRequest::LoadStreams { .. })).count();
+    assert!(load_count > 1, "N852: a load stays on a slow log server");
+}
+
+#[test]
 fn wait_five_round_trips_only_for_the_first_message_of_an_accepted_link() {
     for are_links_accepted in [false, true] {
         let mut script = Script::start(1 << 20);
