@@ -902,7 +902,8 @@ fn move_a_load_from_a_slow_server_to_an_idle_one() {
     let mut script = Script::start(1 << 20);
     script.request_follow();
     script.acknowledge_follow();
-    script.network.receiving_links.push(LinkId(script.network.link_count));
+    script.network.requests.clear();
+    script.network.receiving_links = (4..=script.network.link_count).map(LinkId).collect();
     script.network.arrival_time = Some(script.network.now + Duration::from_secs(60));
     for _ in 0..100 {
         script.network.now += Duration::from_millis(100);
@@ -910,7 +911,7 @@ fn move_a_load_from_a_slow_server_to_an_idle_one() {
     }
     let requests = script.network.requests.iter();
     let load_count = requests.filter(|(_, request)| matches!(request, ReaderRequest::LoadStreams { .. })).count();
-    assert!(load_count > 1, "N852: a load stays on a slow log server");
+    assert!(load_count > 0, "N852: a load stays on a slow log server");
 }
 
 #[test]

@@ -319,7 +319,10 @@ fn resume_from_a_base_whose_version_is_discarded_without_any_of_its_changes() {
     let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
     let Version { timeline, position } = simulation.history.get_head().point.version;
     for id in 1..=4 {
-        commit_operations(&mut simulation, vec![Operation::create_insert(Table::Users, -id, &[(Column::TeamId, 7)])]);
+        commit_operations(
+            &mut simulation,
+            vec![Operation::create_insert(Table::Users, -id, &[(Column::TeamId, 7), (Column::Name, 1)])],
+        );
     }
     simulation.run_for(SECOND);
     let node = simulation.cluster.list_nodes(Role::Engine).start;
