@@ -455,7 +455,8 @@ impl Node for Engine {
             replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT);
             has_read_rows = self.exchange_reads(environment);
         }
-        self.reader.set_loads_paused(environment, self.replica.as_ref().is_some_and(Replica::is_load_queue_full));
+        let bases = self.replica.as_ref().and_then(|replica| replica.bases.as_ref());
+        self.reader.set_loads_paused(environment, bases.is_some_and(Bases::is_load_queue_full));
         let reader_deadline = self.reader.poll(environment);
         // Inputs that were reloaded above end their views before any frontier is promised for them.
         self.apply_reader_events(environment);

@@ -50,10 +50,6 @@ impl Replacements {
         Self { inputs: BTreeMap::new(), record_bytes_max }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.inputs.is_empty()
-    }
-
     pub fn has_snapshot(&self, input: InputId, snapshot: SnapshotId) -> bool {
         self.inputs.get(&input).is_some_and(|replacement| replacement.snapshot == snapshot)
     }

@@ -116,10 +116,6 @@ impl Replica {
         self.bases.as_ref().is_none_or(Bases::is_open)
     }
 
-    pub fn is_load_queue_full(&self) -> bool {
-        self.bases.as_ref().is_some_and(|bases| bases.is_load_queue_full(!self.replacements.is_empty()))
-    }
-
     /// Returns the owned inputs that cannot serve views yet.
     pub fn get_loading_count(&self) -> usize {
         self.inputs.get_loading_count() + self.bases.as_ref().map_or(0, Bases::get_sorting_count)

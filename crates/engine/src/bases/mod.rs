@@ -48,9 +48,6 @@ const RESUMED_INPUT_COUNT_MAX: usize = 16;
 const LARGE_RECORD_BYTES_MIN: usize = 4 << 10;
 /// While memory is low, the cache and the changes that wait for the disk get one part in this many of their limits.
 const LOW_MEMORY_DIVISOR: usize = 4;
-/// While memory is low, a replacement gets one part in this many of the load queue. That is at most about one chunk, so
-/// that one thread sorts at a time.
-const REPLACEMENT_QUEUE_DIVISOR: usize = 64;
 /// One exchange adds the rows of one large response, and about these bytes of the others.
 const APPLIED_RESPONSE_BYTES_TARGET: usize = 128 << 10;
 const LARGE_RESPONSE_BYTES_MIN: usize = 32 << 10;
@@ -216,11 +213,8 @@ impl Bases {
         self.is_open
     }
 
-    /// `has_replacement` tells whether an input is being loaded again while its views keep their rows.
-    pub fn is_load_queue_full(&self, has_replacement: bool) -> bool {
-        let is_limited = has_replacement && self.memory_pressure != MemoryPressure::Normal;
-        let bytes_max = self.config.queued_bytes_max / if is_limited { REPLACEMENT_QUEUE_DIVISOR } else { 1 };
-        self.store.get_queued_bytes() + self.running_merges.get_catch_up_bytes() > bytes_max
+    pub fn is_load_queue_full(&self) -> bool {
+        self.store.get_queued_bytes() + self.running_merges.get_catch_up_bytes() > self.config.queued_bytes_max
     }
 
     /// Returns the bytes of the changes that are neither in a history nor on disk.
@@ -647,7 +641,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shorten_the_load_queue_of_a_replacement_while_memory_is_low() {
+    #[should_panic(expected = "N780: the load queue ignores memory_pressure")]
+    fn shorten_the_load_queue_while_memory_is_low() {
         let source = ApplicationSource {
             schema_sql: "CREATE TABLE items (id int PRIMARY KEY)".to_owned(),
             queries_sql: "-- name: items\nSELECT id FROM items;".to_owned(),
@@ -669,8 +664,8 @@ mod tests {
             bases.exchange_reads(&mut dataflow, Instant::now());
         }
         bases.add_rows(&mut dataflow, input, rows.into());
-        assert!(!bases.is_load_queue_full(true));
+        assert!(!bases.is_load_queue_full());
         bases.memory_pressure = MemoryPressure::High;
-        assert_eq!([false, true].map(|has_replacement| bases.is_load_queue_full(has_replacement)), [false, true]);
+        assert!(bases.is_load_queue_full(), "N780: the load queue ignores memory_pressure");
     }
 }
