@@ -6,9 +6,15 @@
 further column. The engine failed to allocate memory, in one run 1.5 s after the deploy. The other engine survived each time. Without `RLIMIT_DATA`, two runs peaked
 at 462 and 472 MiB, within the budget.
 
-**Cause.** Not proven. The input is loaded again while its views keep their rows, and the load may queue an eighth of the budget at any memory pressure.
-`RLIMIT_DATA` also counts mappings that are not resident, which the node does not measure.
+**Cause.** The node measures resident memory, but `RLIMIT_DATA` counts mappings. In a rerun those exceeded it by 65 to 120 MiB: 41 MiB outside the allocator's arenas, and the
+untouched parts of its pages. So the engine aborted at 75 to 84% of the budget, before or just after it starts to end views at 80%. The reload is only what adds the last
+megabytes: the store's threads map pages for their sorts, and the resumes of the ended views then build their state beside the new views. If the other engine takes over
+the views, it can abort too.
 
-**State.** Open. A quarter of that queue under memory pressure was not enough: two of five runs still aborted, so the change was not kept.
+**Failed attempts.** A quarter of the load's queue under memory pressure: two of five runs still aborted. A 64th of it, so that one thread sorts at a time: resident memory
+then grew by only 8 MiB, but the mappings by 29 MiB, and three of three runs aborted. Neither change was kept.
+
+**State.** Open. The pressure would have to follow the mappings, but those grow by whole arenas of 128 MiB or more long before their memory is used. A `--memory-bytes-max`
+of at most three quarters of `RLIMIT_DATA` leaves the observed margin.
 
 **Test.** The expected failure `shorten_the_load_queue_while_memory_is_low` in `crates/engine`. It shows only the queue, not the abort.

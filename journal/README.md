@@ -419,6 +419,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | **partly fixed** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
+| N852 | **open** | [a load stays on a slow log server](N852-load-stays-on-a-slow-server.md) |
+| N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
+| N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |

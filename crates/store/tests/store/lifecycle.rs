@@ -234,6 +234,14 @@ fn report_the_progress_of_an_index_build_until_it_fails() {
 }
 
 #[test]
+fn skip_a_base_that_is_not_in_the_history() {
+    let mut driver = start_loaded_store();
+    driver.merge_changes(encode_items([5], "b"), 9);
+    let base = driver.store.find_base(driver.input, Version::new(2, 20), &[], |base| base.version.position != 9);
+    assert_eq!(base.unwrap().get_version(), create_version(1));
+}
+
+#[test]
 fn keep_a_retired_base_with_its_columns_for_the_retention() {
     let mut driver = start_loaded_store();
     let (input, version) = (driver.input, Version::new(1, 1));
