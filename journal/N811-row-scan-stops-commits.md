@@ -27,7 +27,8 @@ Scans also no longer count the encoded positions of changes as garbage. After a 
 **Why that is safe.** It changes only when commits wait and whether a merge is worth writing. Commits waited for garbage above an eighth before, and still do.
 
 **A regression of the second fix.** Overwrites at 40 MB/s after a load of 43% filled the disks for good, which they had not done before. Commits do not wait for a scan
-if the rows already exceed the free space, and a sample overestimates the rows by the headers of their parts. That rule now takes two thirds of a sampled size.
+if the rows already exceed the free space, and a sample overestimates the rows by the headers of their parts. That rule now takes two thirds of a sampled size. On disks of 800 MB,
+commits then stopped at 351 MB free or more in four runs, as before the second fix, instead of at 155 to 378 MB.
 
 **Rejected.** A count of distinct keys per block: 200 overwritten rows can be most of a stream's bytes, and it would change the format of the data files.
 
@@ -44,4 +45,4 @@ which is just below the limit of [N103](N103-full-disks-never-compact.md). They 
 The expected failure is `keep_committing_while_two_servers_without_statistics_sample_a_stream`.
 
 **Cost.** Such a server becomes ready one scan later: after about 5 s instead of 0.3 s in those runs. Once the free space is below twice a large stream's size, the server reads each
-of its blocks once more, and keeps about 400 kB for it.
+of its blocks once more, and keeps about 400 kB for it. If a loaded stream takes up to 60% of the disks and is then overwritten, commits wait once for its scan.
