@@ -9,4 +9,5 @@ slowest delivery took 4.8 s through the failed engine and 0.16 s through the oth
 
 The delays without a fault were not reproduced. In over 20 runs for C5, each 3 to 10 s long before its fault, none exceeded 2 s. That is too
 short to refute them. A later attempt simulated 48 clusters without a fault for 60 s each, with 16 tabs, rows on disk, and a history so short that merges and
-evictions ran all the time. No delivery took over 10 ms. The simulation has no contention for CPU or the disk, so it excludes only a cause in the protocols. Without a trigger or a cause, they have no expected failure.
+evictions ran all the time. No delivery took over 10 ms. The simulation has no contention for CPU or the disk, so it excludes only a cause in the protocols.
+In 120 s of `livejoin bench --scale 0.02 --history-scale 0 --engines 2` on four cores, the slowest of 1.2M deliveries took 0.15 s. Without a trigger or a cause, they have no expected failure.

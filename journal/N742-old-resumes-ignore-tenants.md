@@ -11,6 +11,8 @@
 **Fix.** Reads alternate only between their requests. A read keeps its turn until its evaluation has ended and its operator state is freed, so no more state exists at a time
 than before. The next read is the one whose next tenant has waited longest. From 65% of the memory budget, the oldest read runs first, as before.
 
+**Result.** Beside 16 views of 0.5 s each, the other tenant's resume took 0.2 to 2 s instead of 2.7 to 4.4 s. Each wait for its disk gives the other read a turn.
+
 **Tests.** `alternate_between_the_reads_of_tenants` and `alternate_between_reads_only_while_none_has_operator_state` in `crates/engine`.
 
 **Cost.** A read that waits for its turn keeps its rows, within the common limit of reads.
