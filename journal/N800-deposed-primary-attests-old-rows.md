@@ -16,4 +16,4 @@ after a pause, a deposed one still reports that it leads. Periodic epoch confirm
 
 **Tests.** `stay_stale_when_the_log_server_of_a_deposed_primary_rejoins` and `report_no_staleness_while_the_primary_reaches_only_the_leader` in `crates/simulation`.
 
-**Cost.** The part of a heartbeat's round trip above 200 ms can count as lag.
+**Cost.** The part of a heartbeat's round trip above 200 ms can count as lag ([N920](N920-round-trip-of-the-primary-counts-as-lag.md)).

@@ -8,7 +8,7 @@
 **Cause.** The gateway measured the offset of the writer's clock again only after its own pause or in a new epoch. Otherwise the old offset
 applied until attestations had arrived for 60 s.
 
-**Fix.** A calibration also starts after 5 s without an attestation.
+**Fix.** A calibration also starts after 5 s without an attestation, [if a log server had none either](N851-delay-adopted-as-an-offset.md).
 
 **Cost.** After such an interval, a backlog that is relayed for 1 s at less than 1.1 times the writer's rate passes for a step, as after the gateway's own pause.
 

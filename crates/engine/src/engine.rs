@@ -9,7 +9,7 @@ use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPres
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
+use livejoin_protocol::view::{EndCause, LogContext, ViewRequest, ViewResponse};
 use livejoin_protocol::writer::get_restart_number;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
@@ -113,6 +113,7 @@ impl Engine {
         let gateway = self.gateways.get_or_insert_link(link);
         match request {
             ViewRequest::Hello => {}
+            ViewRequest::Probe => environment.send_message(link, ViewResponse::ProbeAnswer.into()),
             ViewRequest::Pong => gateway.window.handle_pong(environment.get_time()),
             ViewRequest::Cancel(fetches) => fetches.into_iter().for_each(|(view, id)| gateway.cancel_fetch(view, id)),
             ViewRequest::Fetch(fetches) => {

@@ -35,7 +35,12 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
+    /// Returns whether the offset of the writer's clock is doubtful, until an attestation arrives on a link without a delay.
+    pub fn is_calibrating(&self) -> bool {
+        self.clock.is_calibrating()
+    }
+
+    pub fn record_attestation(&mut self, attestation: Attestation, now: Instant, is_link_undelayed: bool) {
         // The epoch can be a lower one after a restore of the log.
         if let Some(newest) = self.clock.get_newest_attestation()
             && !newest.attestation.has_same_clock(&attestation)
@@ -44,7 +49,7 @@ impl Freshness {
         {
             return;
         }
-        let Some(sent_at) = self.clock.record_attestation(attestation, now) else { return };
+        let Some(sent_at) = self.clock.record_attestation(attestation, now, is_link_undelayed) else { return };
         if let UpstreamState::Reached { version, age_ms } = attestation.upstream
             && let Some(time) = sent_at.checked_sub(Duration::from_millis(age_ms.into()))
         {
@@ -125,8 +130,9 @@ mod tests {
                 freshness.handle_pause(start);
             }
             let upstream = UpstreamState::Reached { version, age_ms: 0 };
-            let attestation = Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, queued_ms: 0, upstream };
-            freshness.record_attestation(attestation, now);
+            let attestation =
+                Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, queued_ms: 0, resumed_at_ms: 0, upstream };
+            freshness.record_attestation(attestation, now, true);
             (now - freshness.get_current_time(Some(version)).unwrap()).as_millis()
         };
         arrivals.iter().map(compute_lag_ms).collect()
@@ -198,23 +204,23 @@ mod tests {
         assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(35_500)), [0, 35_000, 35_000, 0]);
     }
 
-    /// Passes an attestation per entry through two relays: its epoch, `sent_at_ms`, and its arrival times at both. The gateway
-    /// starts after the first one. Returns the lag after each other one.
-    fn compute_lags_after_start_ms(arrivals: &[(u64, u64, [u64; 2])]) -> Vec<u128> {
+    /// Passes an attestation per entry through a log server and an engine: its epoch, `sent_at_ms`, and its arrival times at
+    /// both. Returns the lag after each one from `start_index` on, at which the gateway starts.
+    fn compute_relayed_lags_ms(arrivals: &[(u64, u64, [u64; 2])], start_index: usize) -> Vec<u128> {
         let (mut freshness, start) = (Freshness::default(), Instant::now());
         let mut relays = [AttestationRelay::default(), AttestationRelay::default()];
         let version = Version::new(1, 1);
         let mut lags_ms = Vec::new();
         for (index, &(epoch, sent_at_ms, arrival_times_ms)) in arrivals.iter().enumerate() {
             let upstream = UpstreamState::Reached { version, age_ms: 0 };
-            let mut attestation = Attestation { epoch, clock_id: 0, sent_at_ms, held_ms: 0, queued_ms: 0, upstream };
+            let mut attestation =
+                Attestation { epoch, clock_id: 0, sent_at_ms, held_ms: 0, queued_ms: 0, resumed_at_ms: 0, upstream };
             let times = arrival_times_ms.map(|time_ms| start + Duration::from_millis(time_ms));
-            for (relay, now) in relays.iter_mut().zip(times) {
-                relay.record_attestation(attestation, now);
-                attestation = relay.get_attestation(now).unwrap();
-            }
-            if index > 0 {
-                freshness.record_attestation(attestation, times[1]);
+            relays[0].record_heartbeat(attestation, times[0]);
+            relays[1].record_attestation(relays[0].get_attestation(times[0]).unwrap(), times[1]);
+            attestation = relays[1].get_attestation(times[1]).unwrap();
+            if index >= start_index {
+                freshness.record_attestation(attestation, times[1], true);
                 lags_ms.push((times[1] - freshness.get_current_time(Some(version)).unwrap()).as_millis());
             }
         }
@@ -230,21 +236,21 @@ mod tests {
                 };
                 let backlog = [(200, 45_000), (20_000, 45_100), (45_200, 45_200)].map(create_arrival);
                 let arrivals = [&[(1, 0, [0, 0])], &backlog[..]].concat();
-                assert_eq!(compute_lags_after_start_ms(&arrivals), [44_800, 25_100, 0]);
+                assert_eq!(compute_relayed_lags_ms(&arrivals, 1), [44_800, 25_100, 0]);
             }
         }
     }
 
     #[test]
     fn trust_an_undelayed_attestation_after_a_start() {
-        assert_eq!(compute_lags_after_start_ms(&[(1, 0, [0, 0]), (1, 45_000, [45_000, 45_000])]), [0]);
+        assert_eq!(compute_relayed_lags_ms(&[(1, 0, [0, 0]), (1, 45_000, [45_000, 45_000])], 1), [0]);
     }
 
     #[test]
     fn forget_a_step_of_the_writer_clock_after_a_start() {
         let after_step = (1..=4).map(|index| (1, index * 500, [30_000 + index * 500; 2]));
         let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(after_step).collect();
-        assert_eq!(compute_lags_after_start_ms(&arrivals), [30_000, 30_000, 0, 0]);
+        assert_eq!(compute_relayed_lags_ms(&arrivals, 1), [30_000, 30_000, 0, 0]);
     }
 
     #[test]
@@ -255,9 +261,35 @@ mod tests {
 
     #[test]
     fn forget_a_step_of_the_writer_clock() {
-        let after_step = (1..=121).map(|index| (1, index * 500, 0, 30_000 + index * 500));
-        let arrivals: Vec<_> = [(1, 0, 0, 0)].into_iter().chain(after_step).collect();
-        assert_eq!(compute_lags_ms(&arrivals), [vec![0], vec![30_000; 2], vec![0; 119]].concat());
+        let after_step = (1..=121).map(|index| (1, index * 500, [30_000 + index * 500; 2]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(after_step).collect();
+        assert_eq!(compute_relayed_lags_ms(&arrivals, 0), [vec![0], vec![30_000; 2], vec![0; 119]].concat());
+    }
+
+    #[test]
+    fn report_a_sudden_delay_behind_the_log_for_the_clock_window() {
+        let expected = [vec![0], vec![30_000; 120], vec![0]].concat();
+        let delayed = (1..=121).map(|index| (1, index * 500, 0, 30_000 + index * 500));
+        assert_eq!(compute_lags_ms(&[(1, 0, 0, 0)].into_iter().chain(delayed).collect::<Vec<_>>()), expected);
+        let delayed = (1..=121).map(|index| (1, index * 500, [index * 500, 30_000 + index * 500]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(delayed).collect();
+        assert_eq!(compute_relayed_lags_ms(&arrivals, 0), expected, "the delay is on the engine's link");
+    }
+
+    /// Returns the lag at the end of 10 s in which the link from the log to the engine delays attestations by 8 s.
+    fn compute_lag_after_congested_failover_ms() -> u128 {
+        let delayed = (0..20).map(|index| (2, index * 500, [100 + index * 500, 8100 + index * 500]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(delayed).collect();
+        compute_relayed_lags_ms(&arrivals, 0).pop().unwrap()
+    }
+
+    #[test]
+    #[should_panic(expected = "N851: a new epoch hides the delay on an engine's link")]
+    fn report_the_delay_on_an_engine_link_after_a_failover() {
+        assert!(
+            compute_lag_after_congested_failover_ms() >= 8000,
+            "N851: a new epoch hides the delay on an engine's link"
+        );
     }
 
     /// Returns the lags during 61 s in which attestations arrive twice per second, 3 s later than the first one predicts.

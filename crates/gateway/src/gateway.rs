@@ -402,6 +402,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if self.context.is_some() || self.log_succession.can_choose_first_log() {
             self.services.upstream.handle_tick(environment);
         }
+        if self.services.freshness.is_calibrating() {
+            self.services.upstream.send_probes(environment);
+        }
         self.services.upstream.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
         if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
@@ -521,12 +524,15 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
                     self.services.upstream.handle_availability_report(link, report, environment.get_time())
                 }
                 ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
+                ViewResponse::ProbeAnswer => self.services.upstream.handle_probe_answer(link),
                 ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
                 ViewResponse::Batch(batch) => {
                     if let Some(attestation) = batch.attestation {
+                        let now = environment.get_time();
                         // After a pause, queued messages can precede the next tick.
-                        self.report_pause_to_freshness(environment.get_time());
-                        self.services.freshness.record_attestation(attestation, environment.get_time());
+                        self.report_pause_to_freshness(now);
+                        let is_link_undelayed = self.services.upstream.is_link_undelayed(link, now);
+                        self.services.freshness.record_attestation(attestation, now, is_link_undelayed);
                     }
                     self.services.upstream.handle_batch(environment, link, batch);
                 }

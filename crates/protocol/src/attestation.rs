@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::writer_clock::{ReceivedAttestation, WriterClock};
+use crate::writer_clock::{RECALIBRATION_TIMEOUT, ReceivedAttestation, WriterClock};
 
 /// A connection that is further behind the upstream than this is stale.
 pub const STALENESS_THRESHOLD: Duration = Duration::from_secs(2);
@@ -25,6 +25,9 @@ pub struct Attestation {
     pub held_ms: u32,
     /// The relays' estimate of the time in queues, which `held_ms` excludes. Only a node without an earlier attestation uses it.
     pub queued_ms: u32,
+    /// The `sent_at_ms` that ended the epoch's last long silence at a log server, or 0. The writer's clock may have stopped
+    /// during that silence. One that only later nodes observe is a delay.
+    pub resumed_at_ms: u64,
     pub upstream: UpstreamState,
 }
 
@@ -55,11 +58,23 @@ pub struct AttestationRelay {
 }
 
 impl AttestationRelay {
+    /// As `record_attestation`, for one that comes directly from the writer.
+    pub fn record_heartbeat(&mut self, mut attestation: Attestation, now: Instant) {
+        if let Some(newest) =
+            self.clock.get_newest_attestation().filter(|it| it.attestation.has_same_clock(&attestation))
+        {
+            let ends_silence = now >= newest.received_at + RECALIBRATION_TIMEOUT;
+            attestation.resumed_at_ms =
+                if ends_silence { attestation.sent_at_ms } else { newest.attestation.resumed_at_ms };
+        }
+        self.record_attestation(attestation, now);
+    }
+
     /// An expired attestation is replaced by that of any other clock, because epochs restart after a restore of the log.
     pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
         let is_newer = |held: Attestation| (attestation.epoch, attestation.sent_at_ms) > (held.epoch, held.sent_at_ms);
         if self.get_attestation(now).is_none_or(is_newer) {
-            self.clock.record_attestation(attestation, now);
+            self.clock.record_attestation(attestation, now, true);
         }
     }
 
@@ -88,7 +103,15 @@ mod tests {
     use super::*;
 
     fn create_attestation(epoch: u64, sent_at_ms: u64, held_ms: u32) -> Attestation {
-        Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, queued_ms: 0, upstream: UpstreamState::Loading }
+        Attestation {
+            epoch,
+            clock_id: 0,
+            sent_at_ms,
+            held_ms,
+            queued_ms: 0,
+            resumed_at_ms: 0,
+            upstream: UpstreamState::Loading,
+        }
     }
 
     #[test]

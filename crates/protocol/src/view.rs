@@ -65,6 +65,8 @@ pub enum ViewRequest {
     Pong,
     /// Cancels fetches by their view and request id. The views stay open, and an answer may already be in transit.
     Cancel(Vec<(ViewId, u64)>),
+    /// Answered at once by `ProbeAnswer`, which bounds the time that later messages have spent on the link.
+    Probe,
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -94,6 +96,7 @@ pub enum ViewResponse {
     Availability(AvailabilityReport),
     /// Follows results and chunks. Further ones may wait for its `Pong`.
     Ping,
+    ProbeAnswer,
 }
 
 /// Whether an engine can serve an input without waiting for the log, from best to worst.

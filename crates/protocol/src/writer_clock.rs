@@ -14,9 +14,9 @@ const CLOCK_WINDOW: Duration = Duration::from_secs(60);
 const CALIBRATION_PERIOD: Duration = Duration::from_secs(1);
 const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
 
-/// After this long without an attestation, the offset is doubtful: the writer's clock may have stopped meanwhile.
+/// After this long without an attestation, at a log server too, the offset is doubtful: the writer's clock may have stopped meanwhile.
 /// A shorter interval may be the start of a constant delay on the links, which must be reported.
-const RECALIBRATION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const RECALIBRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The most that the interval between two attestations adds to `ClockSample::observed_duration`.
 const SAMPLE_INTERVAL_MAX: Duration = Duration::from_millis(500);
@@ -77,7 +77,7 @@ impl EpochClock {
     }
 
     /// Returns the local time of `sent_at_ms`, which is at least that of every earlier sample and not after `upper_bound`.
-    fn convert_time(&mut self, sent_at_ms: u64, upper_bound: Instant) -> Instant {
+    fn convert_time(&mut self, sent_at_ms: u64, upper_bound: Instant, can_end_calibration: bool) -> Instant {
         let observed_duration = self.samples.back().map_or(Duration::ZERO, |last| {
             let interval =
                 last.extrapolate_time(sent_at_ms).min(upper_bound).saturating_duration_since(last.upper_bound);
@@ -88,16 +88,16 @@ impl EpochClock {
         while self.samples.pop_back_if(|last| last.extrapolate_time(sent_at_ms) >= upper_bound).is_some() {}
         self.samples.push_back(sample);
         if self.is_calibrating {
-            self.calibrate_offset(sample);
+            self.calibrate_offset(sample, can_end_calibration);
         }
         self.samples[0].extrapolate_time(sent_at_ms)
     }
 
-    fn calibrate_offset(&mut self, sample: ClockSample) {
+    fn calibrate_offset(&mut self, sample: ClockSample, can_end_calibration: bool) {
         let start = *self.calibration_start.get_or_insert(sample);
         if start.extrapolate_time(sample.sent_at_ms) > sample.upper_bound + DELAY_TOLERANCE {
             (self.calibration_start, self.inherited_duration) = (Some(sample), Duration::ZERO);
-        } else if self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD {
+        } else if can_end_calibration && self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD {
             self.samples.retain(|other| other.sent_at_ms > start.sent_at_ms);
             self.is_calibrating = false;
         }
@@ -127,9 +127,19 @@ impl WriterClock {
         self.newest
     }
 
+    pub fn is_calibrating(&self) -> bool {
+        self.epoch_clock.is_calibrating
+    }
+
     /// Makes `attestation` the newest one and returns its estimated send time, unless its clock has produced a later one.
-    /// The caller decides whether an attestation of another clock is newer.
-    pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) -> Option<Instant> {
+    /// The caller decides whether an attestation of another clock is newer. It clears `can_end_calibration` if the link may
+    /// have delayed `attestation`, so that this delay is not adopted as an offset.
+    pub fn record_attestation(
+        &mut self,
+        attestation: Attestation,
+        now: Instant,
+        can_end_calibration: bool,
+    ) -> Option<Instant> {
         let upper_bound = now.checked_sub(Duration::from_millis(attestation.held_ms.into()))?;
         match self.newest {
             None => {
@@ -145,14 +155,16 @@ impl WriterClock {
                 if attestation.sent_at_ms <= newest.attestation.sent_at_ms {
                     return None;
                 }
-                if now >= newest.received_at + RECALIBRATION_TIMEOUT {
+                if now >= newest.received_at + RECALIBRATION_TIMEOUT
+                    && attestation.resumed_at_ms > newest.attestation.sent_at_ms
+                {
                     self.epoch_clock.restart_calibration();
                 }
             }
             // The first attestation of an epoch may have been queued since the previous epoch ended.
             Some(newest) => self.epoch_clock = self.epoch_clock.create_successor(newest.sent_at),
         }
-        let sent_at = self.epoch_clock.convert_time(attestation.sent_at_ms, upper_bound);
+        let sent_at = self.epoch_clock.convert_time(attestation.sent_at_ms, upper_bound, can_end_calibration);
         self.newest = Some(ReceivedAttestation { attestation, sent_at, received_at: now });
         Some(sent_at)
     }

@@ -946,7 +946,15 @@ fn report_the_queue_time_of_a_first_attestation_after_a_pause() {
         applied_index: script.head.index,
         is_in_contact: true,
         is_leader: false,
-        attestation: Some(Attestation { epoch: 1, clock_id: 0, sent_at_ms: 0, held_ms: 0, queued_ms: 0, upstream }),
+        attestation: Some(Attestation {
+            epoch: 1,
+            clock_id: 0,
+            sent_at_ms: 0,
+            held_ms: 0,
+            queued_ms: 0,
+            resumed_at_ms: 0,
+            upstream,
+        }),
     };
     script.respond(FEED, ReaderResponse::Batch(batch));
     assert_eq!(script.reader.get_attestation(script.network.now).unwrap().queued_ms, 45_000);

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use livejoin_cluster::Role;
+use livejoin_primary::Request;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, Upstream, View, heal_faults};
 use livejoin_test_network::LinkLimits;
@@ -152,6 +153,14 @@ fn report_a_delay_on_all_links_of_a_gateway() {
     }
     simulation.run_for(Duration::from_secs(3));
     assert_eq!(simulation.tabs[0].get_stale_cause(), Some(StaleCause::Log));
+
+    let previous_primaries = list_active_primaries(&mut simulation);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Failover { lag: 0 });
+    for _ in 0..80 {
+        simulation.run_for(Duration::from_millis(100));
+        assert!(simulation.tabs[0].get_stale_cause().is_some(), "the new epoch hides the delay");
+    }
+    assert_ne!(list_active_primaries(&mut simulation), previous_primaries);
     heal_faults(&mut simulation);
     simulation.verify_convergence();
 }
@@ -195,4 +204,23 @@ fn move_the_tabs_of_a_cut_off_gateway_to_another() {
 
     heal_faults(&mut simulation);
     simulation.verify_convergence();
+}
+
+#[test]
+#[should_panic(expected = "N920: the round trip from the primary to the log counts as lag")]
+fn report_no_staleness_on_slow_links_of_the_primary() {
+    let mut simulation = start_simulation(false);
+    for delay_ms in (100..=800).step_by(100) {
+        for node in simulation.cluster.list_nodes(Role::Primary) {
+            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
+            simulation.cluster.network.limit_links(node, limits);
+        }
+        simulation.run_for(Duration::from_millis(300));
+    }
+    simulation.run_for(Duration::from_secs(6));
+    assert_eq!(
+        simulation.tabs[0].get_stale_cause(),
+        None,
+        "N920: the round trip from the primary to the log counts as lag"
+    );
 }

@@ -16,6 +16,7 @@ mod gaps;
 mod link;
 mod moves;
 mod prefetch;
+mod probes;
 mod queue;
 mod rewind;
 mod router;

@@ -177,7 +177,7 @@ impl Writers {
         let response = match request {
             WriterRequest::Heartbeat(attestation) => {
                 if attestation.epoch == current_epoch {
-                    replica.attestations.record_attestation(attestation, now);
+                    replica.attestations.record_heartbeat(attestation, now);
                     request_orphan_removal(environment, replica, link);
                 }
                 self.check_unknown_epoch(replica, link, attestation.epoch);

@@ -204,6 +204,7 @@ impl Writer {
                 sent_at_ms: 0,
                 held_ms: 0,
                 queued_ms: 0,
+                resumed_at_ms: 0,
                 upstream: UpstreamState::Loading,
             };
             self.send_request(endpoint, server, WriterRequest::Heartbeat(attestation));

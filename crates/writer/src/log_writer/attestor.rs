@@ -43,6 +43,14 @@ impl Attestor {
             UpstreamProgress::Behind => UpstreamState::Behind,
         };
         let sent_at_ms = (now - self.started_at).as_millis() as u64;
-        Attestation { epoch: self.epoch, clock_id: self.clock_id, sent_at_ms, held_ms: 0, queued_ms: 0, upstream }
+        Attestation {
+            epoch: self.epoch,
+            clock_id: self.clock_id,
+            sent_at_ms,
+            held_ms: 0,
+            queued_ms: 0,
+            resumed_at_ms: 0,
+            upstream,
+        }
     }
 }

@@ -59,6 +59,7 @@ pub struct Link {
     views: BTreeMap<ViewId, View>,
     awaited_versions: BTreeSet<Version>,
     is_streaming: bool,
+    has_unanswered_probe: bool,
     context_index: Option<usize>,
     frontier: Option<Frontier>,
     exceptions: Vec<FrontierException>,
@@ -152,6 +153,7 @@ impl Link {
             };
             responses.push(ViewResponse::Context(context));
         }
+        responses.extend(std::mem::take(&mut self.has_unanswered_probe).then_some(ViewResponse::ProbeAnswer));
         self.advance_views(engine, log);
         self.answer_fetches(engine, log, now);
         let exceptions = engine.list_exceptions(log);
@@ -181,6 +183,7 @@ impl Link {
         for request in std::mem::take(&mut self.requests) {
             match request {
                 ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
+                ViewRequest::Probe => self.has_unanswered_probe = true,
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Cancel(ids) => self.fetches.retain(|it| !ids.contains(&(it.view, it.request_id))),
                 ViewRequest::Close(views) => {

@@ -248,6 +248,7 @@ impl Cluster {
             sent_at_ms: self.network.elapsed.as_millis() as u64,
             held_ms: 0,
             queued_ms: 0,
+            resumed_at_ms: 0,
             upstream,
         })
     }

@@ -1,0 +1,23 @@
+# N851: a delay on a link was adopted as a clock offset
+
+**Found by** an independent model that checked a record of clients' requests against the promises. The fix of [N802](N802-step-of-the-writer-clock.md) caused the first case.
+
+**Symptom.** Deltas used 90% of a gateway's link, and one commit took over 5 s on it. Its tabs then got `current`, although every update was 6 to 7 s old.
+A requested failover did the same while the deltas exceeded the link.
+
+**Cause.** 5 s without an attestation, or a new epoch, started a calibration, which took any delay that did not fall for an offset of the writer's clock.
+
+**Fix.** A silence starts a calibration only if a log server has seen it too, as it does when the writer's clock stops. It states that in `resumed_at_ms`.
+A gateway also probes its links while it calibrates, and ends the calibration only with an attestation that a round trip shows to have taken less than 1 s on its link.
+
+**Why it is safe.** Both conditions only keep the previous offset for longer, and a probe changes no state of an engine.
+
+**Rejected.** Not counting the time in which bytes arrive, which covers neither a failover nor a burst on an engine's link.
+
+**Tests.** `report_a_sudden_delay_behind_the_log_for_the_clock_window` in `crates/gateway` restores the check that the fix of N802 had removed.
+`report_a_delay_on_all_links_of_a_gateway` in `crates/simulation` now includes a failover.
+
+**Cost.** One field and two messages in the link protocol. If all links of a gateway have a round trip of 1 s or more, the gap of a failover counts as lag for 60 s.
+
+**Still open.** Engines do not probe their links to the log. A constant delay on all of those is adopted after a change of the writer.
+The expected failure is `report_the_delay_on_an_engine_link_after_a_failover` in `crates/gateway`.
