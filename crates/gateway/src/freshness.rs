@@ -242,6 +242,20 @@ mod tests {
     }
 
     #[test]
+    fn keep_the_age_of_a_queued_attestation_of_an_earlier_epoch() {
+        let (mut freshness, start) = (Freshness::default(), Instant::now() + Duration::from_secs(60));
+        let create_attestation = |epoch, sent_at_ms, queued_ms| {
+            let upstream = UpstreamState::Reached { version: Version::new(1, epoch), age_ms: 0 };
+            Attestation { epoch, clock_id: 0, sent_at_ms, held_ms: 0, queued_ms, resumed_at_ms: 0, upstream }
+        };
+        freshness.record_attestation(create_attestation(6, 30_000, 0), start, true);
+        let now = start + STALENESS_THRESHOLD;
+        freshness.record_attestation(create_attestation(5, 90_000, 45_000), now, true);
+        assert!(freshness.is_behind(Some(Version::new(1, 5)), GUARD_AGE_MAX, now));
+        assert_eq!(freshness.get_current_time(Some(Version::new(1, 6))), Some(start));
+    }
+
+    #[test]
     fn trust_an_undelayed_attestation_after_a_start() {
         assert_eq!(compute_relayed_lags_ms(&[(1, 0, [0, 0]), (1, 45_000, [45_000, 45_000])], 1), [0]);
     }

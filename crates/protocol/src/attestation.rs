@@ -23,7 +23,7 @@ pub struct Attestation {
     pub sent_at_ms: u64,
     /// The total time for which relays have held this. It excludes the time on links.
     pub held_ms: u32,
-    /// The relays' estimate of the time in queues, which `held_ms` excludes. Only a node without an earlier attestation uses it.
+    /// The relays' estimate of the time in queues, which `held_ms` excludes. It applies where a node has no better estimate.
     pub queued_ms: u32,
     /// The `sent_at_ms` that ended the epoch's last long silence at a log server, or 0. The writer's clock may have stopped
     /// during that silence. One that only later nodes observe is a delay.

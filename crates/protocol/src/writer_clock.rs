@@ -141,11 +141,11 @@ impl WriterClock {
         can_end_calibration: bool,
     ) -> Option<Instant> {
         let upper_bound = now.checked_sub(Duration::from_millis(attestation.held_ms.into()))?;
+        let relayed_time = upper_bound.checked_sub(Duration::from_millis(attestation.queued_ms.into()))?;
         match self.newest {
             None => {
                 // One sample does not bound the time in queues. Until a calibration ends, it is assumed to be the relays'
                 // estimate, or the time since the node's pause began.
-                let relayed_time = upper_bound.checked_sub(Duration::from_millis(attestation.queued_ms.into()))?;
                 let sent_at = self.paused_at.map_or(relayed_time, |paused_at| paused_at.min(relayed_time));
                 if sent_at + DELAY_TOLERANCE < upper_bound {
                     self.epoch_clock = EpochClock::create_doubtful(attestation.sent_at_ms, sent_at, Duration::ZERO);
@@ -160,6 +160,11 @@ impl WriterClock {
                 {
                     self.epoch_clock.restart_calibration();
                 }
+            }
+            // The log has been restored, or the attestation is from before the newest one and was queued.
+            Some(newest) if attestation.epoch <= newest.attestation.epoch => {
+                let sent_at = relayed_time.min(newest.sent_at + Duration::from_millis(attestation.sent_at_ms));
+                self.epoch_clock = EpochClock::create_doubtful(attestation.sent_at_ms, sent_at, Duration::ZERO);
             }
             // The first attestation of an epoch may have been queued since the previous epoch ended.
             Some(newest) => self.epoch_clock = self.epoch_clock.create_successor(newest.sent_at),
