@@ -12,10 +12,13 @@ A gateway also probes its links while it calibrates, and ends the calibration on
 
 **Why it is safe.** Both conditions only keep the previous offset for longer, and a probe changes no state of an engine.
 
+**Failed attempt.** A new epoch inherited a calibration that the link had prolonged, ended it with its first sample, and kept no sample. Three of 500 seeds showed the panic.
+
 **Rejected.** Not counting the time in which bytes arrive, which covers neither a failover nor a burst on an engine's link.
 
 **Tests.** `report_a_sudden_delay_behind_the_log_for_the_clock_window` in `crates/gateway` restores the check that the fix of N802 had removed.
-`report_a_delay_on_all_links_of_a_gateway` in `crates/simulation` now includes a failover.
+`report_a_delay_on_all_links_of_a_gateway` in `crates/simulation` now includes a failover, and `end_a_calibration_only_on_an_undelayed_link`
+covers the failed attempt.
 
 **Cost.** One field and two messages in the link protocol. If all links of a gateway have a round trip of 1 s or more, the gap of a failover counts as lag for 60 s.
 

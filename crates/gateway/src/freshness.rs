@@ -290,6 +290,26 @@ mod tests {
         assert_eq!(compute_relayed_lags_ms(&arrivals, 0), expected, "the delay is on the engine's link");
     }
 
+    #[test]
+    fn end_a_calibration_only_on_an_undelayed_link() {
+        let (mut freshness, start) = (Freshness::default(), Instant::now());
+        let version = Version::new(1, 1);
+        let mut compute_lag_ms = |epoch, sent_at_ms, arrival_ms, is_link_undelayed| {
+            let upstream = UpstreamState::Reached { version, age_ms: 0 };
+            let attestation =
+                Attestation { epoch, clock_id: 0, sent_at_ms, held_ms: 0, queued_ms: 0, resumed_at_ms: 0, upstream };
+            let now = start + Duration::from_millis(arrival_ms);
+            freshness.record_attestation(attestation, now, is_link_undelayed);
+            (now - freshness.get_current_time(Some(version)).unwrap()).as_millis()
+        };
+        compute_lag_ms(1, 0, 0, true);
+        for sent_at_ms in (0..=5000).step_by(500) {
+            assert_eq!(compute_lag_ms(2, sent_at_ms, 8000 + sent_at_ms, false), 8000);
+        }
+        assert_eq!(compute_lag_ms(3, 0, 13_500, true), 8500);
+        assert_eq!(compute_lag_ms(3, 100, 13_600, true), 0);
+    }
+
     /// Returns the lag at the end of 10 s in which the link from the log to the engine delays attestations by 8 s.
     fn compute_lag_after_congested_failover_ms() -> u128 {
         let delayed = (0..20).map(|index| (2, index * 500, [100 + index * 500, 8100 + index * 500]));

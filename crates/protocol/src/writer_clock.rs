@@ -97,7 +97,10 @@ impl EpochClock {
         let start = *self.calibration_start.get_or_insert(sample);
         if start.extrapolate_time(sample.sent_at_ms) > sample.upper_bound + DELAY_TOLERANCE {
             (self.calibration_start, self.inherited_duration) = (Some(sample), Duration::ZERO);
-        } else if can_end_calibration && self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD {
+        } else if can_end_calibration
+            && sample.sent_at_ms > start.sent_at_ms
+            && self.compute_calibration_duration(start, sample) >= CALIBRATION_PERIOD
+        {
             self.samples.retain(|other| other.sent_at_ms > start.sent_at_ms);
             self.is_calibrating = false;
         }
