@@ -14,7 +14,7 @@ queues as `queued_ms`. A node takes its first attestation to be that old, or as 
 **Rejected.** Ignoring the first second of attestations, which would make every started gateway stale. Adding the estimate to `held_ms`: after a step of a clock,
 running gateways would take it for the fastest sample, and report a delay for a minute.
 
-**Tests.** `keep_the_age_of_a_queued_attestation_after_a_start` and the four tests after it in `crates/gateway`;
+**Tests.** `keep_the_age_of_a_queued_attestation_after_a_start` and the five tests after it in `crates/gateway`;
 `report_the_queue_time_of_a_first_attestation_after_a_pause` in `crates/reader`. Five runs with a paused engine on real processes did not show the bug before
 the fix, since the engine had read its backlog before its first answer.
 

@@ -22,5 +22,5 @@ covers the failed attempt.
 
 **Cost.** One field and two messages in the link protocol. If all links of a gateway have a round trip of 1 s or more, the gap of a failover counts as lag for 60 s.
 
-**Still open.** Engines do not probe their links to the log. A constant delay on all of those is adopted after a change of the writer.
+**Still open.** Engines do not probe their links to the log. A constant delay on all of those is adopted after a change of the writer, or a start or pause of the engine.
 The expected failure is `report_the_delay_on_an_engine_link_after_a_failover` in `crates/gateway`.

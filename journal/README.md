@@ -485,6 +485,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N851 | **partly fixed** | [a delay on a link was adopted as a clock offset](N851-delay-adopted-as-an-offset.md) |
 | N920 | **open** | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
+| N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
 | N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |

@@ -49,7 +49,10 @@ impl Freshness {
         {
             return;
         }
-        let Some(sent_at) = self.clock.record_attestation(attestation, now, is_link_undelayed) else { return };
+        // A delay that the engine still measures is no offset either.
+        let is_undelayed =
+            is_link_undelayed && Duration::from_millis(attestation.queued_ms.into()) < STALENESS_THRESHOLD;
+        let Some(sent_at) = self.clock.record_attestation(attestation, now, is_undelayed) else { return };
         if let UpstreamState::Reached { version, age_ms } = attestation.upstream
             && let Some(time) = sent_at.checked_sub(Duration::from_millis(age_ms.into()))
         {
@@ -253,6 +256,13 @@ mod tests {
         freshness.record_attestation(create_attestation(5, 90_000, 45_000), now, true);
         assert!(freshness.is_behind(Some(Version::new(1, 5)), GUARD_AGE_MAX, now));
         assert_eq!(freshness.get_current_time(Some(Version::new(1, 6))), Some(start));
+    }
+
+    #[test]
+    fn keep_a_constant_delay_of_the_engine_after_a_start() {
+        let delayed = (1..=20).map(|index| (1, index * 500, [index * 500, 5000 + index * 500]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(delayed).collect();
+        assert_eq!(compute_relayed_lags_ms(&arrivals, 5), [5000; 16]);
     }
 
     #[test]

@@ -321,9 +321,7 @@ impl LogReader {
         let now = environment.get_time();
         let batch = if let ReaderResponse::Batch(batch) = &response { Some(batch) } else { None };
         self.servers.record_message(server_index, link, batch, now);
-        if let Some(paused_at) = self.polled_at.take_if(|time| now >= *time + STALENESS_THRESHOLD) {
-            self.attestations.handle_pause(paused_at);
-        }
+        self.report_pause_to_relay(now);
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
             ReaderResponse::Identity(identity) => {
@@ -372,6 +370,13 @@ impl LogReader {
         }
     }
 
+    /// A step of the own clock looks like a pause, and would count as a delay of every attestation.
+    fn report_pause_to_relay(&mut self, now: Instant) {
+        if let Some(paused_at) = self.polled_at.take_if(|time| now >= *time + STALENESS_THRESHOLD) {
+            self.attestations.handle_pause(paused_at);
+        }
+    }
+
     /// Ignores links that are not the reader's.
     pub fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
         if let Some(server_index) = self.servers.find_server(link) {
@@ -381,6 +386,7 @@ impl LogReader {
 
     /// Sends what is due and returns when to call again. Call it also after following inputs or reading a snapshot.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.report_pause_to_relay(environment.get_time());
         self.polled_at = Some(environment.get_time());
         self.check_servers(environment);
         self.open_feed(environment);
