@@ -23,4 +23,12 @@ not only by the end of a record.
 link. A revocation can still be missed where a subscription passes several records in one step: offline, in a skip or in a
 failover.
 
+**Designs for the rest,** none of which was built. A fix is possible, and would protect no row: the client can get the same result by subscribing again.
+
+| Design | Obstacle |
+| --- | --- |
+| The gateway keeps the guard open after a disconnect | A client resumes on any gateway |
+| An engine's view remembers when it was last empty | The view is dropped with its last subscriber, and the other replica never had it |
+| The engine replays the guard per commit from the token's version | Each guarded resume needs a past result, which is read from the log beyond 90 s and refused above 128 MiB. A skip exists to avoid that replay |
+
 **Expected failure** for what remains: `end_a_subscription_whose_access_was_revoked_and_granted_while_offline`.
