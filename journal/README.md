@@ -494,6 +494,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N871 | fixed | [`FROM ONLY` a partitioned table returned its partitions' rows](N871-only-a-partitioned-table.md) |
 | N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
+| N915 | **partly fixed** | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |

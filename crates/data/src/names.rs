@@ -24,6 +24,9 @@ pub struct Names {
     /// The keys of the tables that are declared with `PARTITION BY`, and so have no rows of their own.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub partition_parent_keys: BTreeSet<String>,
+    /// The table key and the name of each column that may be an array of a domain. No array of a built-in type is listed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub domain_array_columns: BTreeSet<(String, String)>,
 }
 
 /// The SQL name of one table or user-defined type.

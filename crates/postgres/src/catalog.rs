@@ -126,6 +126,9 @@ pub(crate) struct CatalogType {
     pub name: String,
     pub enum_name: Option<SqlName>,
     pub is_array: bool,
+    /// Whether the elements belong to a domain with a type modifier.
+    #[serde(default)]
+    pub has_domain_element: bool,
     /// Whether a value's text form is independent of other catalog rows, whose changes the stream does not report.
     pub has_stable_text: bool,
     pub labels: Option<Vec<String>>,
@@ -231,6 +234,11 @@ impl Catalog {
             database: Some(self.database.clone()),
             tables: self.tables.iter().map(|table| table.sql_name.build_object_name(&table.name)).collect(),
             types: enum_names.into_iter().map(|(key, name)| name.build_object_name(key)).collect(),
+            domain_array_columns: (self.tables.iter())
+                .flat_map(|table| table.columns.iter().map(move |column| (table, column)))
+                .filter(|(_, column)| column.data_type.has_domain_element)
+                .map(|(table, column)| (table.name.clone(), column.name.clone()))
+                .collect(),
             partition_parent_keys: (self.tables.iter())
                 .filter(|table| table.list_storage_relations().all(|relation| relation.id != table.id))
                 .map(|table| table.name.clone())

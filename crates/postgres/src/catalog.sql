@@ -97,6 +97,9 @@ SELECT json_build_object(
                                 'name', typname,
                                 'is_visible', pg_type_is_visible(oid)) END,
                             'is_array', is_array,
+                            'has_domain_element', is_array AND modifier >= 0 AND EXISTS (
+                                SELECT FROM base step JOIN pg_type step_type ON step_type.oid = step.oid
+                                WHERE step.is_array AND step_type.typtype = 'd'),
                             'has_stable_text', CASE WHEN typnamespace = 'pg_catalog'::regnamespace
                                 THEN typtype <> 'c' AND typname !~ '^(reg|aclitem$)'
                                 ELSE typtype = 'b' AND typcategory <> 'A' END,

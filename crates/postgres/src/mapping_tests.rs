@@ -74,3 +74,18 @@ fn read_a_catalog_whose_column_is_dropped_after_the_snapshot() {
         assert_eq!(catalog.tables.iter().find(|table| table.name == "items").unwrap().columns.len(), 2);
     });
 }
+
+#[test]
+fn round_only_a_parameter_that_is_compared_with_an_array_of_a_domain() {
+    let setup_sql = "CREATE DOMAIN price AS numeric(4, 1); CREATE DOMAIN price_list AS numeric(4, 1)[];
+        ALTER TABLE items ADD prices price[], ADD costs numeric(4, 1)[], ADD list price_list, ADD price price";
+    check_mapping(setup_sql, async |_, mapping| {
+        let schema = mapping.application.get_schema();
+        for (column, is_rounded) in [("prices", true), ("costs", false), ("list", false), ("price", false)] {
+            let queries_sql = format!("-- name: result\nSELECT id FROM items WHERE {column} = :value");
+            let application = livejoin_sql::Application::compile_queries(schema.clone(), &queries_sql).unwrap();
+            let explanation = application.list_queries()[0].explain(schema);
+            assert_eq!(explanation.contains("numeric(4,1)"), is_rounded, "{explanation}");
+        }
+    });
+}

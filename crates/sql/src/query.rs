@@ -100,6 +100,7 @@ impl Query {
             clock,
             field_names,
             empty_table_names,
+            rounded_comparison_count,
         } = bind_statement(schema, user_types, &text.tokens)?;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
         let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
@@ -125,8 +126,9 @@ impl Query {
             partition_count: schema.partition_count,
             settings: schema.settings.clone(),
         };
-        let names =
+        let mut names =
             Vec::from_iter(field_names.into_iter().chain(empty_table_names.iter().map(|it| format!("ONLY {it}"))));
+        names.extend((rounded_comparison_count > 0).then(|| format!("{rounded_comparison_count} rounded operands")));
         query.fingerprint = query.compute_fingerprint(schema, text, settings_checksum, &collations, &names);
         query.plan_revision = query.compute_plan_revision(schema, text);
         Ok(query)

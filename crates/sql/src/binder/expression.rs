@@ -63,7 +63,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         let outer_location = self.binder.enter_level(location)?;
         let guard_count = self.guards.len();
         let time_call_count = self.binder.clock.count_unresolved_calls();
-        let value = self.bind_operand(expression)?;
+        let mut value = self.bind_operand(expression)?;
+        self.binder.round_domain_operands(expression, &mut value)?;
         if value.count_nodes() > EXPRESSION_SIZE_MAX {
             bail!(location, "the expression exceeds the limit of {EXPRESSION_SIZE_MAX} operators and operands");
         }

@@ -8,6 +8,7 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Location;
 
+use super::domain_arrays::has_rounded_elements;
 use super::query::BoundQuery;
 use super::scope::{NamedColumn, NamedRelation, Namespace, Scope, find_column, get_name};
 use super::syntax::{list_name_parts, locate_expression, locate_query, read_name_parts};
@@ -206,6 +207,12 @@ impl Binder<'_> {
             let variable =
                 self.variables.create_variable(format!("{relation_name}.{}", column.name), column.data_type.clone());
             self.non_null_variables.extend((!column.is_nullable).then_some(variable));
+            if has_rounded_elements(&column.data_type)
+                && let Some(names) = &self.schema.names
+                && names.domain_array_columns.contains(&(table.name.clone(), column.name.clone()))
+            {
+                self.domain_array_columns.insert(variable);
+            }
             self.collations.define_table_column(variable, column, &self.schema.settings);
             self.foreign_columns.extend(column.foreign_type.as_ref().map(|foreign_type| (variable, foreign_type)));
             reference.columns.push((index, variable));

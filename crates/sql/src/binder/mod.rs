@@ -8,6 +8,7 @@ mod aggregate;
 mod clock;
 mod collation;
 mod derivation;
+mod domain_arrays;
 mod expression;
 mod failure_tests;
 mod fallible_operands;
@@ -69,6 +70,8 @@ pub(crate) struct BoundStatement {
     pub field_names: Vec<String>,
     /// The partitioned tables after `ONLY`, of which the statement reads no row.
     pub empty_table_names: Vec<String>,
+    /// The number of operands that are rounded like the elements of an array of a domain.
+    pub rounded_comparison_count: usize,
 }
 
 pub(crate) fn bind_statement(
@@ -147,6 +150,7 @@ fn bind_syntax_tree(
         clock: binder.clock,
         field_names: binder.whole_rows.field_names,
         empty_table_names: binder.empty_table_names,
+        rounded_comparison_count: binder.rounded_comparison_count,
     })
 }
 
@@ -230,6 +234,8 @@ struct Binder<'a> {
     subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
+    domain_array_columns: VariableSet,
+    rounded_comparison_count: usize,
     empty_table_names: Vec<String>,
     table_references: Vec<TableReference>,
     /// Columns that take part in name resolution, but that no item defines.
@@ -262,6 +268,8 @@ impl<'a> Binder<'a> {
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             empty_table_names: Vec::new(),
+            domain_array_columns: VariableSet::new(),
+            rounded_comparison_count: 0,
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),
             foreign_columns: BTreeMap::new(),

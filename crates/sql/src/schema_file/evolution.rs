@@ -41,6 +41,8 @@ pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previ
         ..Schema::default()
     };
     for definition in &file.tables {
+        let columns = definition.user_type_array_names.iter().map(|name| (definition.name.clone(), name.clone()));
+        schema.names.get_or_insert_default().domain_array_columns.extend(columns);
         let table = if let Some(old_table) = previous.find_table(&definition.name) {
             let table =
                 build_table(definition, old_table.id, merge_columns(definition, old_table)?, partition_column_name)?;

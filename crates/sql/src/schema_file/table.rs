@@ -41,6 +41,8 @@ pub(super) struct TableDefinition {
     /// The parts of the names after `INHERITS`.
     pub parent_names: Vec<Vec<String>>,
     pub has_partition_clause: bool,
+    /// The columns that are declared as an array of an enum or a domain.
+    pub user_type_array_names: Vec<String>,
 }
 
 pub(super) struct UnsupportedColumn {
@@ -73,6 +75,7 @@ impl TableDefinition {
             unsupported_cause,
             parent_names,
             has_partition_clause: false,
+            user_type_array_names: Vec::new(),
         };
         if cursor.starts_with_any(&["of"]) {
             table.unsupported_cause = Some("typed tables are not supported".to_owned());
@@ -213,8 +216,12 @@ impl TableDefinition {
         if !matches!(cursor.peek_token(), Token::Word(_)) || cursor.starts_with_any(COLUMN_CONSTRAINT_KEYWORDS) {
             return Err(cursor.create_syntax_error("a type"));
         }
+        let user_type = { cursor }.read_name_parts().ok().and_then(|parts| user_types.get(&parts.join(".")));
         match read_column_type(&mut cursor, user_types) {
             Ok(ColumnType { data_type, collation }) => {
+                if user_type.is_some() && data_type.get_element_type() == user_type {
+                    self.user_type_array_names.push(name.clone());
+                }
                 let column = Column { is_nullable: !is_serial, collation, ..Column::new(name, data_type) };
                 let mut definition = ColumnDefinition { column, location, has_computed_default: is_serial };
                 while !cursor.is_empty() {
