@@ -18,5 +18,5 @@ the next run causes a reload.
 **Tests.** `report_a_lost_commit_above_an_anchor_with_an_old_origin_time_as_rewound`, and in `crates/postgres`
 `attribute_a_commit_with_an_old_origin_time_to_the_run_of_its_lsn`.
 
-**Cost.** Two optional fields per sample in the checkpoint. While a session reads its backlog, only commits advance the log. A second restart of
-PostgreSQL during that backlog causes a reload if the log's last commit was a streamed one without published rows.
+**Cost.** Two optional fields per sample in the checkpoint. While a session reads its backlog, only commits advance the log. A streamed commit without
+rows also passed the anchor, and so could cause a reload: [N950](N950-streamed-commit-passes-the-anchor.md).

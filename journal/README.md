@@ -423,6 +423,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
 | N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
+| N950 | fixed | [a restart after a large unpublished commit reloads](N950-streamed-commit-passes-the-anchor.md) |
+| N951 | fixed | [after the crash of a backend, a failover reports surviving commits as rewound](N951-no-sample-after-a-backend-crash.md) |
+| N952 | fixed | [a restore during the upgrade confirms a lost commit above the anchor](N952-restore-during-the-upgrade.md) |
+| N953 | fixed | [a probe without a response causes handovers](N953-probe-causes-handovers.md) |
+| N954 | **partly fixed** | [a return from a complete disk copy reports common commits as rewound](N954-return-from-a-disk-copy.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |

@@ -391,12 +391,15 @@ fn report_a_lost_commit_above_the_anchor_as_rewound_if_one_connection_is_closed(
         }
     };
     assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, FaultStart::Restore), None);
+    assert_eq!(CLOSED_COUNT.load(Ordering::SeqCst), 2);
 }
 
 #[test]
 fn report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_closed() {
     let rewrite_bytes = |bytes: &mut [u8]| _ = close_physical_replication_connection(bytes);
-    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, FaultStart::Restore), None);
+    for fault_start in [FaultStart::FirstSession, FaultStart::Restore] {
+        assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, fault_start), None);
+    }
 }
 
 #[test]
@@ -513,6 +516,83 @@ fn continue_after_a_restart_without_physical_replication() {
     check_restart_without_reload(corrupt_physical_replication_command);
 }
 
+#[test]
+fn continue_after_a_restart_if_one_scan_of_the_wal_is_closed() {
+    static COMMAND_COUNT: AtomicU32 = AtomicU32::new(0);
+    // The probes of the first two runs precede the first scan.
+    check_restart_without_reload(|bytes| {
+        if bytes.windows(8).any(|word| word == b"PHYSICAL") && COMMAND_COUNT.fetch_add(1, Ordering::SeqCst) == 2 {
+            close_physical_replication_connection(bytes);
+        }
+    });
+}
+
+#[test]
+fn continue_after_a_restart_that_follows_a_large_unpublished_commit_without_physical_replication() {
+    static BLOCKS_MARKERS: AtomicBool = AtomicBool::new(false);
+    let rewrite_bytes = |bytes: &mut [u8]| {
+        corrupt_physical_replication_command(bytes);
+        const MARKER_TEXT: &[u8] = b"pg_logical_emit_message(true, 'livejoin', '')";
+        let index = bytes.windows(MARKER_TEXT.len()).position(|text| text == MARKER_TEXT);
+        if let Some(index) = index.filter(|_| BLOCKS_MARKERS.load(Ordering::SeqCst)) {
+            bytes[index..][..MARKER_TEXT.len()].fill(b' ');
+        }
+    };
+    let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    BLOCKS_MARKERS.store(true, Ordering::SeqCst);
+    let mut client = database.server.connect();
+    client.batch_execute("INSERT INTO notes SELECT generate_series(1, 200000)").unwrap();
+    let sent_sql =
+        format!("SELECT count(*) FROM pg_stat_replication WHERE sent_lsn - '0/0' >= {}", query_flush_lsn(&mut client));
+    cluster.wait_until("the commit is sent", || query_integer(&mut client, &sent_sql) > 0);
+    // The source gets the time to apply the commit. A slower one passes too.
+    client.batch_execute("SELECT pg_sleep(0.5)").unwrap();
+    database.server.stop("fast");
+    BLOCKS_MARKERS.store(false, Ordering::SeqCst);
+    database.server.resume();
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    assert_eq!(cluster.count_copies(), 1);
+}
+
+#[test]
+fn probe_physical_replication_once_per_run_if_it_gets_no_response() {
+    static PROBE_COUNT: AtomicU32 = AtomicU32::new(0);
+    let block_command = |bytes: &mut [u8]| {
+        if bytes.windows(8).any(|word| word == b"PHYSICAL") {
+            PROBE_COUNT.fetch_add(1, Ordering::SeqCst);
+            loop {
+                std::thread::park();
+            }
+        }
+    };
+    let database = Database::start(SCHEMA);
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), block_command);
+    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    database.execute("SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots");
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    assert_eq!(PROBE_COUNT.load(Ordering::SeqCst), 1);
+}
+
+#[test]
+fn confirm_a_commit_after_the_crash_of_a_backend_that_a_lagging_standby_has() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let count_starts = || database.server.read_log().matches("ready to accept connections").count();
+    let (start_count, mut client) = (count_starts(), database.server.connect());
+    send_signal(&json!({"pid": query_integer(&mut client, "SELECT pg_backend_pid()")}), Signal::KILL);
+    cluster.wait_until("PostgreSQL has recovered", || count_starts() > start_count);
+    // The second commit follows the marker of the new session.
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)).is_some());
+    let kept_parameters = insert_row(&database, 2, 0);
+    assert!(query_rows_after_commit(&cluster, &kept_parameters).is_some());
+    let standby = create_disk_snapshot(&database);
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)).is_some());
+    cluster.restart(QUERY, || promote_standby(&mut database, standby));
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1], [2]])));
+}
+
 fn check_restart_without_reload(rewrite_bytes: fn(&mut [u8])) {
     let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
     let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
@@ -520,7 +600,8 @@ fn check_restart_without_reload(rewrite_bytes: fn(&mut [u8])) {
     for shutdown_mode in ["fast", "immediate"] {
         database.execute("INSERT INTO notes SELECT generate_series(1, 1000)");
         let parameters = query_status_parameters(&mut database.server.connect());
-        cluster.wait_for_status(&parameters);
+        // A wait of `/v1/status` would request a marker, which replaces the anchor.
+        wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
         database.server.stop(shutdown_mode);
         database.server.resume();
         assert_eq!(query_rows_after_commit(&cluster, &parameters), Some(json!([])));

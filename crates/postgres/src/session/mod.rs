@@ -80,8 +80,8 @@ struct Retry {
     reload: Option<Reload>,
     /// The run of the last session's server.
     server_start_us: i64,
-    /// Whether that run has accepted physical replication.
-    is_wal_readable: bool,
+    /// Whether that run has accepted physical replication. `None` before the probe.
+    is_wal_readable: Option<bool>,
     /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
     is_proof_postponed: bool,
     shadowing: ShadowingCheck,
@@ -130,7 +130,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
         // The slot of the former run shows nothing about this one.
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
-        retry.is_wal_readable = false;
+        retry.is_wal_readable = None;
         retry.shadowing = ShadowingCheck::default();
     }
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
@@ -139,8 +139,6 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
     };
     enable_statistics(&mut replication).await?;
-    let server_start_us = target.server_start_us;
-    link.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
     let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
     let session = Session { link, config, control, replication };
     tokio::select! {
@@ -163,8 +161,13 @@ async fn open_replication(
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
-    if !retry.is_wal_readable {
-        retry.is_wal_readable = wal_proof::probe_physical_replication(replication, server.timeline, flush_lsn).await;
+    // Before the timeouts of physical replication, which a handover would only repeat.
+    enable_statistics(&mut replication).await?;
+    let server_start_us = target.server_start_us;
+    link.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
+    if retry.is_wal_readable.is_none() {
+        let is_readable = wal_proof::probe_physical_replication(replication, server.timeline, flush_lsn).await;
+        retry.is_wal_readable = Some(is_readable);
         replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
     }
     retry.is_proof_postponed = false;
@@ -178,26 +181,27 @@ async fn open_replication(
     let anchor = resume_point.as_ref().map(|point| point.anchor);
     let can_resume = continuity::check_continuity(&upstream, followed_server, resume_point).is_ok();
     let (timeline, end_lsn) = switch_lsn.map_or((server.timeline, flush_lsn), |lsn| (old.timeline, lsn));
-    let server_start_us = target.server_start_us;
     let (commits, is_run_known) = link
         .call(move |ingest| (ingest.list_commits_to_prove(server_start_us, end_lsn), ingest.is_run_known()))
         .await?;
     // An upgrade reloads if the queries have changed, which only their compilation shows.
     let is_resumable = can_resume && retry.reload.is_none() && is_run_known;
     let head_lsn = wal_proof::get_wal_end_lsn(followed_server.map_or(0, |it| it.head_lsn));
-    let lagging_anchor = anchor.filter(|anchor| is_resumable && anchor.end_lsn < head_lsn);
+    let lagging_anchor = anchor
+        .filter(|_| can_resume && retry.reload.is_none())
+        .filter(|anchor| wal_proof::needs_check_above_anchor(*anchor, head_lsn, is_run_known, server_start_us));
     if commits.is_empty() || is_resumable && lagging_anchor.is_none() {
-        retry.is_proof_postponed = !commits.is_empty();
+        retry.is_proof_postponed = !commits.is_empty() && retry.is_wal_readable == Some(true);
         return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
     }
     drop(replication);
     if let Some(anchor) = lagging_anchor {
-        retry.reload = if link.call(move |ingest| ingest.is_commit_of_current_run(&anchor)).await? {
+        retry.reload = if !is_run_known || link.call(move |ingest| ingest.is_commit_of_current_run(&anchor)).await? {
             wal_proof::find_loss_above_anchor(url, target, timeline, anchor, head_lsn).await?
         } else {
             Some(Reload::new("the server has restarted again before the log had a commit of its previous run"))
         };
-        if retry.reload.is_none() {
+        if is_resumable && retry.reload.is_none() {
             retry.is_proof_postponed = true;
             return Ok((wal_proof::wait_for_wal_sender(url, target, application_name).await?, WalProof::default()));
         }
@@ -269,7 +273,7 @@ async fn replicate_tables(
     let mut watcher = CatalogWatcher::new(guard, &compiled, target);
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
-    let server = StreamServer { identity: server, flush_lsn, is_wal_readable: retry.is_wal_readable };
+    let server = StreamServer { identity: server, flush_lsn, is_wal_readable: retry.is_wal_readable == Some(true) };
     link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
     let backfills = Backfills { link, config, target, stream_lock: &stream_lock };

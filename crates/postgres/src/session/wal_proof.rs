@@ -24,7 +24,7 @@ const SENDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A server that is slower only costs markers: see `Ingest::apply_progress`.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a scan is repeated after its connection was closed.
 const SCAN_RETRY_COUNT_MAX: u32 = 2;
@@ -131,6 +131,17 @@ pub(super) async fn probe_physical_replication(mut connection: Connection, timel
 /// and have no WAL.
 pub(super) fn get_wal_end_lsn(head_lsn: u64) -> u64 {
     head_lsn - head_lsn % WORD_BYTES as u64
+}
+
+/// Returns whether a restore before the run `server_start_us` may have lost WAL between `anchor` and `head_lsn`. If the
+/// checkpoint names no run, only the anchor's time shows whether the server has restarted.
+pub(super) fn needs_check_above_anchor(
+    anchor: Commit,
+    head_lsn: u64,
+    is_run_known: bool,
+    server_start_us: i64,
+) -> bool {
+    anchor.end_lsn < head_lsn && (is_run_known || anchor.get_unix_time_us() < server_start_us)
 }
 
 /// Returns a reload if the run that wrote `anchor` ends below `end_lsn` in the server's WAL, or if that WAL cannot be read.
@@ -405,6 +416,14 @@ mod tests {
             Ok(())
         };
         block_on_local(run_check).unwrap();
+    }
+
+    #[test]
+    fn check_the_wal_above_the_anchor_of_a_checkpoint_without_a_run_after_a_restart() {
+        let anchor = Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 };
+        let needs_check =
+            |offset_us| needs_check_above_anchor(anchor, 200, false, anchor.get_unix_time_us() + offset_us);
+        assert_eq!([-1, 1].map(needs_check), [false, true]);
     }
 
     #[test]

@@ -21,7 +21,9 @@ const EARLIER_RUN_COUNT_MAX: usize = 16;
 
 /// The default size of a WAL file. A server that has the file of a switch point then also has a sampled commit.
 const SAMPLE_INTERVAL_BYTES: u64 = 16 << 20;
-const SAMPLED_COMMIT_COUNT_MAX: usize = 64;
+const SAMPLED_COMMIT_COUNT_MAX: usize = 80;
+/// Of the samples that are not the first of their `SAMPLE_INTERVAL_BYTES`, so that reconnects evict no older WAL.
+const FURTHER_SAMPLE_COUNT_MAX: usize = 16;
 
 /// For this long after a reload, an LSN without a run is refused up to the end of the lost WAL. The new server may need days
 /// to pass that end, so afterwards such an LSN above the snapshot is taken for one of its own.
@@ -72,6 +74,10 @@ impl SampledCommit {
     /// Returns the LSN up to which a server that has this commit has every commit of the log's history.
     pub fn get_covered_lsn(&self) -> u64 {
         self.covered_lsn.max(self.commit.end_lsn)
+    }
+
+    fn get_interval_index(&self) -> u64 {
+        self.commit.start_lsn / SAMPLE_INTERVAL_BYTES
     }
 
     /// Returns whether the run `server_start_us` wrote the commit, provided that no later run did.
@@ -136,8 +142,8 @@ impl PendingReload {
 }
 
 impl History {
-    /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss, and returns whether it
-    /// did. The current run has written the WAL from `run_lsn` on.
+    /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES`, after a loss or from `run_lsn` on, and returns
+    /// whether it did. The current run has written the WAL from `run_lsn` on. The crash of a backend ends a proof below that LSN.
     pub fn sample_commit(&mut self, commit: Commit, may_have_origin: bool, run_lsn: u64) -> bool {
         let is_current = commit.start_lsn >= run_lsn || self.is_commit_of_current_run(&commit);
         let run = match self.server_start_us {
@@ -146,8 +152,9 @@ impl History {
             _ => CommitRun::AtCommitTime,
         };
         let sample = SampledCommit { run, ..SampledCommit::new(commit) };
-        let get_group =
-            |it: &SampledCommit| (it.commit.start_lsn / SAMPLE_INTERVAL_BYTES, self.is_sample_of_current_run(it));
+        let get_group = |it: &SampledCommit| {
+            (it.get_interval_index(), it.commit.start_lsn >= run_lsn, self.is_sample_of_current_run(it))
+        };
         let last = self.sampled_commits.back().filter(|last| last.commit.end_lsn > self.get_last_loss_lsn());
         let is_due = last.is_none_or(|last| get_group(last) != get_group(&sample));
         if is_due {
@@ -158,8 +165,23 @@ impl History {
 
     fn insert_sample(&mut self, index: usize, sample: SampledCommit) {
         self.sampled_commits.insert(index, sample);
-        if self.sampled_commits.len() > SAMPLED_COMMIT_COUNT_MAX {
-            self.sampled_commits.pop_front();
+        let samples = &mut self.sampled_commits;
+        let is_further =
+            |&index: &usize| samples[index].get_interval_index() == samples[index - 1].get_interval_index();
+        let further_indexes = Vec::from_iter((1..samples.len()).filter(is_further));
+        if samples.len() > SAMPLED_COMMIT_COUNT_MAX {
+            samples.remove(if further_indexes.len() > FURTHER_SAMPLE_COUNT_MAX { further_indexes[0] } else { 0 });
+        }
+    }
+
+    /// Keeps `anchor` if the log continues from it with another run, `next_server_start_us`, which may be a copy of the server.
+    pub fn sample_last_commit_of_run(&mut self, anchor: Commit, next_server_start_us: Option<i64>) {
+        if let Some(server_start_us) = self.server_start_us.filter(|_| self.server_start_us != next_server_start_us)
+            && self.is_commit_of_current_run(&anchor)
+            && self.sampled_commits.back().is_some_and(|last| last.commit.end_lsn < anchor.end_lsn)
+        {
+            let sample = SampledCommit { run: CommitRun::Known(server_start_us), ..SampledCommit::new(anchor) };
+            self.insert_sample(self.sampled_commits.len(), sample);
         }
     }
 
@@ -395,6 +417,44 @@ mod tests {
             assert_eq!(history.is_commit_of_current_run(&commit), is_current, "{commit:?}");
         }
         assert_eq!([500, 1500].map(|lsn| history.limit_proven_lsn(lsn)), [300, 1500]);
+    }
+
+    #[test]
+    fn sample_the_first_commit_of_each_session_without_evicting_older_wal() {
+        let mut history = History::default();
+        history.set_run(Some(1), 0);
+        history.sample_commit(create_commit(100, 10), false, 0);
+        for run_lsn in (1..200).map(|index| SAMPLE_INTERVAL_BYTES + index * 1000) {
+            let samples =
+                [100, 200].map(|offset| history.sample_commit(create_commit(run_lsn + offset, 20), false, run_lsn));
+            assert_eq!(samples, [true, false]);
+        }
+        let samples = &history.sampled_commits;
+        assert_eq!((samples.len(), samples[0].commit.end_lsn), (SAMPLED_COMMIT_COUNT_MAX, 100));
+    }
+
+    /// The log moves from run 1 to its copy at LSN 500, and back. Returns the surviving position.
+    fn return_from_a_copy() -> Option<u64> {
+        let mut history = History::default();
+        history.set_run(Some(1), 0);
+        history.sample_commit(create_commit(100, 10), false, 0);
+        history.sample_last_commit_of_run(create_commit(400, 20), Some(2));
+        history.set_run(Some(2), 500);
+        history.sample_commit(create_commit(1000, 30), false, 600);
+        history.reload = Some(create_pending_reload());
+        history.compare_run(Some(1), 0, create_proof(None, 900));
+        history.finish_reload(Some(1), 1100, 0)
+    }
+
+    #[test]
+    fn prove_the_last_anchor_of_a_run_after_a_return_from_its_copy() {
+        assert!((Some(400)..=Some(500)).contains(&return_from_a_copy()));
+    }
+
+    #[test]
+    #[should_panic(expected = "N954: a common LSN above the anchor is rewound")]
+    fn prove_the_wal_above_the_anchor_after_a_return_from_a_copy() {
+        assert_eq!(return_from_a_copy(), Some(500), "N954: a common LSN above the anchor is rewound");
     }
 
     #[test]

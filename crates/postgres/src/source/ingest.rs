@@ -24,7 +24,7 @@ use super::origin_rows::OriginRows;
 use super::step_size::StepSize;
 use super::ticks::TickTimer;
 use super::ticks::get_clock_unix_time_us;
-use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof};
+use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof, TransactionId};
 use crate::error::{Reload, Result, SourceError};
 use crate::metrics::SourceMetrics;
 use crate::revision::TableRevision;
@@ -539,14 +539,19 @@ impl Ingest<'_> {
         self.update_observations();
     }
 
-    /// Advances the log to the `position` of a keepalive, if the WAL between the anchor and it can be proven after a restore.
-    /// That needs physical replication, and no restart in that WAL. Otherwise a marker advances the log.
-    fn apply_progress(&mut self, position: u64) {
+    /// Returns whether the WAL between the anchor and a higher head can be proven after a restore. That needs physical
+    /// replication, and no restart in that WAL.
+    fn can_pass_anchor(&mut self) -> bool {
         let server = self.active.get_stream_mut().server;
-        if !server.is_wal_readable {
-            self.active.request_marker();
-        } else if self.active.anchor.is_some_and(|anchor| anchor.start_lsn >= server.flush_lsn) {
+        server.is_wal_readable && self.active.anchor.is_some_and(|anchor| anchor.start_lsn >= server.flush_lsn)
+    }
+
+    /// Advances the log to the `position` of a keepalive if `can_pass_anchor`. Otherwise a marker advances it.
+    fn apply_progress(&mut self, position: u64) {
+        if self.can_pass_anchor() {
             self.writer.add_commit(position);
+        } else if !self.active.get_stream_mut().server.is_wal_readable {
+            self.active.request_marker();
         }
     }
 
@@ -572,9 +577,20 @@ impl Ingest<'_> {
             let message = format!("a commit starts at {}, which the log has passed", format_lsn(commit.start_lsn));
             return Err(Reload { message, surviving_lsn: self.active.anchor.map_or(0, |anchor| anchor.end_lsn) });
         }
+        if kind.is_streamed && !kind.has_rows && !self.can_pass_anchor() {
+            // It cannot become the anchor, and has no writes to apply. The next commit covers its LSN.
+            let xid = commit.transaction_id;
+            let tables = &mut self.active.get_stream_mut().tables;
+            tables.abort_transaction(self.replica, TransactionId { xid, subtransaction_xid: xid });
+            self.active.request_marker();
+            return Ok(());
+        }
         if let Some(server) = self.active.get_stream_mut().pending_server.take() {
             self.active.get_snapshot_mut().server = server;
             let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
+            if let Some(anchor) = self.active.anchor {
+                self.active.origin.history.sample_last_commit_of_run(anchor, self.active.server_start_us);
+            }
             self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
             self.active.is_origin_changed = true;
         }
