@@ -491,6 +491,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N920 | **open** | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
 | N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
+| N922 | **open** | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
+| N941 | **open** | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
 | N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |

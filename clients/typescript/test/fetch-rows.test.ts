@@ -241,6 +241,18 @@ describe("the version of a fetchRows answer", () => {
     });
   });
 
+  test.fails("N922: is not below that of an overlapping call that has already resolved", async () => {
+    const { client, fetchMock, fetchAtVersion } = createFetchingClient();
+    const createResponse = (version: Version) => Response.json({ version, log_tag: 7, columns: [], rows: [] });
+    fetchMock.mockImplementationOnce(() => new Promise((resolve) => setTimeout(resolve, 100, createResponse([1, 10]))));
+    const slowAnswer = client.fetchRows("slow", {});
+    await vi.advanceTimersByTimeAsync(50);
+    await fetchAtVersion([1, 20]);
+    fetchMock.mockResolvedValueOnce(createResponse([1, 20]));
+    await vi.advanceTimersByTimeAsync(100);
+    expect((await slowAnswer).version).toEqual([1, 20]);
+  });
+
   test("delays no error of another log", async () => {
     const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient(8);
     await fetchAtVersion([1, 30], 8);

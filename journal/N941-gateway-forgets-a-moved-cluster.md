@@ -1,0 +1,12 @@
+# N941: a gateway stays cut off after a long restore to other addresses
+
+**Found by** an independent model that tested the fix of [N322](N322-gateway-adopts-empty-log.md). It is older than that fix.
+
+**Symptom.** A backup was restored to other addresses, and the engines restarted with the new list after over 60 s. A gateway with the old list answered
+status 503 for all 45 s observed, in 4 of 9 runs. With a downtime of up to 25 s it followed at once.
+
+**Cause,** from the code. Its only seeds are the old log servers, and it announces itself to dead members for only 60 s. Why some runs recover is unknown.
+
+**Not fixed.** No fix has been attempted. A node without peers could keep announcing itself to its last ones. A restart with the new list ends it.
+
+**Test.** The expected failure `rejoin_restarted_peers_without_a_seed` in `crates/runtime`.
