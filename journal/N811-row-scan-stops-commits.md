@@ -33,7 +33,8 @@ commits then stopped at 351 MB free or more in four runs, as before the second f
 **Rejected.** A count of distinct keys per block: 200 overwritten rows can be most of a stream's bytes, and it would change the format of the data files.
 
 **What remains.** A large stream of which over a sixteenth is overwritten still needs the scans. Commits wait for them once its rows are nearly as large as the free space,
-which is just below the limit of [N103](N103-full-disks-never-compact.md). They also wait while two servers without `stream-statistics` sample a stream, as after an upgrade.
+which is just below the limit of [N103](N103-full-disks-never-compact.md): overwrites at full speed with 37% of the disks stopped commits for 7 s of every 10 s.
+[Compressible rows](N942-compressible-rows-are-scanned.md) need fewer overwrites. Commits also wait while two servers without `stream-statistics` sample a stream, as after an upgrade.
 
 **Result** of the first fix. With 872 MB of rows on disks of 1.5 GB, a rolling restart stopped commits for 6.9 s before the fix. Now no gap exceeds 1.5 s (two runs).
 

@@ -525,6 +525,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 | N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |
+| N942 | **open** | [a bulk load of compressible rows with a few updates still waits for scans](N942-compressible-rows-are-scanned.md) |
+| N943 | **open** | [one of three equal log disks fills while its peers compact](N943-one-server-misses-its-merge.md) |
 
 ### Without a number
 

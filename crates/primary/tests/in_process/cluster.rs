@@ -209,6 +209,10 @@ impl Cluster {
         self.wait_until_ready();
     }
 
+    pub fn has_server_failed(&self, index: usize) -> bool {
+        self.servers[index].get_failure().is_some()
+    }
+
     pub fn is_server_ready(&self, index: usize) -> bool {
         self.servers[index].is_ready()
     }

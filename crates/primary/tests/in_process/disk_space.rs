@@ -293,3 +293,48 @@ fn keep_committing_while_two_servers_without_statistics_sample_a_stream() {
     let outcome = get_outcome(cluster.wait_for_response(request_id));
     assert!(outcome.is_ok(), "N811: commits wait while two servers read a large stream: {outcome:?}");
 }
+
+#[test]
+#[should_panic(expected = "N942: commits wait for the scans of compressible rows with few overwrites")]
+fn keep_committing_during_a_bulk_load_of_compressible_rows_with_few_overwrites() {
+    const ROWS_PER_OVERWRITE: u64 = 25;
+    let mut cluster = start_cluster_with_slow_scans(None);
+    for id in 0..HALF_DISK_ROW_COUNT {
+        let title = Alphanumeric.sample_string(&mut cluster.random, 20_000) + &"x".repeat(40_000);
+        let mut transactions = vec![vec![create_insert(id, 1), create_update(id, json!({"title": title}))]];
+        if id % ROWS_PER_OVERWRITE == 0 {
+            transactions.push(vec![create_update(id, json!({"priority": 3}))]);
+        }
+        for operations in transactions {
+            let outcome = commit_during_slow_scans(&mut cluster, &operations);
+            assert!(
+                outcome.is_ok(),
+                "N942: commits wait for the scans of compressible rows with few overwrites: row {id}: {outcome:?}"
+            );
+        }
+    }
+}
+
+/// A capacity that is lower for a while stands for the dead blocks that take the space of one server.
+#[test]
+#[should_panic(expected = "N943: a server that has missed one merge fills its disk")]
+fn keep_space_on_a_server_whose_merge_has_not_fitted_once() {
+    const ROW_COUNT: u64 = 480;
+    let mut cluster = start_cluster_with_slow_scans(Some(Duration::from_secs(2)));
+    for id in 0..ROW_COUNT {
+        insert_row_during_slow_scans(&mut cluster, id).unwrap();
+    }
+    cluster.disks[0].set_capacity(Some(19_000_000));
+    for commit_index in 0..3 * ROW_COUNT {
+        // Commits may wait for the merges of the other servers.
+        _ = overwrite_row_during_slow_scans(&mut cluster, commit_index % ROW_COUNT);
+        if commit_index == ROW_COUNT * 3 / 4 {
+            cluster.disks[0].set_capacity(Some(26_000_000));
+        }
+        let used_bytes = [0, 1, 2].map(|index| cluster.disks[index].get_used_bytes());
+        assert!(
+            !cluster.has_server_failed(0),
+            "N943: a server that has missed one merge fills its disk: commit {commit_index}, used_bytes={used_bytes:?}"
+        );
+    }
+}
