@@ -5,7 +5,9 @@
 **Symptom.** A backup was restored to other addresses, and the engines restarted with the new list after over 60 s. A gateway with the old list answered
 status 503 for all 45 s observed, in 4 of 9 runs. With a downtime of up to 25 s it followed at once.
 
-**Cause,** from the code. Its only seeds are the old log servers, and it announces itself to dead members for only 60 s. Why some runs recover is unknown.
+**Cause,** from the code and a model of the gossip. Its only seeds are the old log servers. In the model, a node that has been without any peer for 8 s is not found
+by restarted ones, so the first guess, the 60 s for which dead members are remembered, was wrong. A gateway also retries a departed engine for 30 s, which probably
+explains the shorter downtimes. Why some longer ones recover is unknown.
 
 **Not fixed.** No fix has been attempted. A node without peers could keep announcing itself to its last ones. A restart with the new list ends it.
 
