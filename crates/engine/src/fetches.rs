@@ -39,6 +39,9 @@ const ADMITTED_COUNT_MAX: usize = 32;
 const IN_PROGRESS_COUNT_MAX: usize = 128;
 const IN_PROGRESS_DURATION_MAX: Duration = Duration::from_millis(250);
 const TENANT_IN_PROGRESS_COUNT_MAX: usize = 16;
+/// The past results that the dataflow computes at a time. Each has the operator state of a whole view. A tenant gets half.
+const EVALUATION_COUNT_MAX: usize = ADMITTED_COUNT_MAX;
+const LOW_MEMORY_EVALUATION_COUNT_MAX: usize = 4;
 /// A blocked fetch is tried after every input while it is in progress or younger than this, and then at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval grows by this much per blocked fetch, so that retries take a small share of the thread.
@@ -325,6 +328,13 @@ impl Fetches {
             .saturating_sub(counts.values().map(|count| TENANT_IN_PROGRESS_COUNT_MAX.min(*count)).sum())
     }
 
+    fn can_start_evaluation(&self, tenant: &Tenant, memory_pressure: MemoryPressure) -> bool {
+        let is_memory_low = memory_pressure != MemoryPressure::Normal;
+        let count_max = if is_memory_low { LOW_MEMORY_EVALUATION_COUNT_MAX } else { EVALUATION_COUNT_MAX };
+        let tenant_count = self.evaluating.iter().filter(|fetch| fetch.tenant == *tenant).count();
+        self.evaluating.len() < count_max && tenant_count < count_max / 2
+    }
+
     /// Adds those of `fetches` that have a view to `admitted`, and blocks the others. Returns how many have started.
     fn open_views(
         &mut self,
@@ -476,7 +486,7 @@ impl Fetches {
         stage: Stage,
     ) -> Option<PendingFetch> {
         let may_be_large = stage == Stage::LargeResult;
-        let FetchContext { environment, reader, replica, gateways, metrics, .. } = context;
+        let FetchContext { environment, reader, replica, gateways, metrics, memory_pressure } = context;
         let view = fetch.find_view(gateways)?;
         let required_version = self.get_required_version(&fetch, replica);
         let Some(version) = replica.get_view_version(reader, view).filter(|version| *version >= required_version)
@@ -492,7 +502,8 @@ impl Fetches {
             let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
             let issued_version = replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
             let position = timelines.get_surviving_position(issued_version, version.timeline);
-            Resume { plan, view, version, handle, resume_version, position }
+            let can_start_evaluation = self.can_start_evaluation(&fetch.tenant, *memory_pressure);
+            Resume { plan, view, version, handle, resume_version, position, can_start_evaluation }
         });
         // Computing an answer consumes `fetch.past_result`, so any answer that may have rows waits for its turns first.
         let is_unchanged = resume.as_ref().is_some_and(|resume| resume.is_unchanged(replica));
@@ -528,6 +539,7 @@ impl Fetches {
                     self.evaluating.push(fetch);
                     return None;
                 }
+                Err(MissingResult::EvaluationLimit) => return Some(fetch),
                 Err(MissingResult::NotRetained) => {
                     metrics.log_resumes.inc();
                     let as_of = Version::new(resume.resume_version.timeline, resume.position);
@@ -613,11 +625,14 @@ struct Resume {
     resume_version: Version,
     /// The newest position of `resume_version` that `version` still contains, or that of a later copy of a table.
     position: u64,
+    can_start_evaluation: bool,
 }
 
 /// Why the result at a resume point is not known yet.
 enum MissingResult {
     Evaluating,
+    /// Its evaluation has to wait for the end of another.
+    EvaluationLimit,
     /// It has to be read from the log.
     NotRetained,
 }
@@ -770,6 +785,7 @@ impl Resume {
             Some(PastResult::Pending(evaluation)) => evaluation,
             Some(result) => return Ok(result),
             None if fetch.avoids_later_routings => return Err(MissingResult::NotRetained),
+            None if !self.can_start_evaluation => return Err(MissingResult::EvaluationLimit),
             None => match replica.dataflow.start_evaluation(
                 self.plan,
                 &fetch.request.parameters,
@@ -790,5 +806,27 @@ impl Resume {
                 Err(MissingResult::Evaluating)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_the_concurrent_evaluations_of_all_tenants_and_of_each() {
+        let count_evaluations = |tenant_count: u64, memory_pressure| {
+            let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
+            for request_id in 0..100 {
+                let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
+                fetch.tenant = (request_id % tenant_count).to_string().into();
+                if fetches.can_start_evaluation(&fetch.tenant, memory_pressure) {
+                    fetches.evaluating.push(fetch);
+                }
+            }
+            fetches.evaluating.len()
+        };
+        assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::Normal)), [32, 16]);
+        assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::High)), [4, 2]);
     }
 }
