@@ -339,7 +339,7 @@ impl Replica {
     ) {
         // Resumes from below the fork read the surviving bases.
         if let Some(bases) = self.bases.as_mut().filter(|_| cause == InvalidationCause::Rewind) {
-            bases.get_store_mut().retire_bases(input);
+            bases.get_store_mut().retire_bases_once(input);
         }
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };

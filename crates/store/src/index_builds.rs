@@ -17,7 +17,9 @@ use crate::error::Result;
 use crate::jobs::{Completion, Jobs};
 use crate::layer::Layer;
 
-/// An attempt on a nearly full disk takes the space that merges need, so it is repeated rarely.
+/// A job needs this many times the size of its layer as free space. Its sort writes the rows twice, and the rest remains for
+/// merges and for other users of the disk.
+const FREE_SPACE_FACTOR: u64 = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -48,16 +50,23 @@ impl IndexBuilds {
             self.is_job_running = true;
             // A read of this index waits for the job, so the job has the priority of that read.
             jobs.submit(Lane::Load, move |context| {
-                let result = layer.get_or_build_run(&index, context).map(|_| ());
+                let required_bytes = layer.get_file_bytes().saturating_mul(FREE_SPACE_FACTOR);
+                let has_space = context.file_system.get_free_bytes().is_ok_and(|bytes| bytes >= required_bytes);
+                let result = if has_space { layer.get_or_build_run(&index, context).map(|_| true) } else { Ok(false) };
                 Completion::IndexBuild { input, result }
             });
         }
     }
 
-    pub fn complete_job(&mut self, input: InputId, result: Result<()>, now: Instant, catalog: &mut Catalog) {
+    /// `result` is `Ok(false)` if the disk had too little free space.
+    pub fn complete_job(&mut self, input: InputId, result: Result<bool>, now: Instant, catalog: &mut Catalog) {
         self.is_job_running = false;
         match result {
-            Ok(()) => catalog.record_input(input),
+            Ok(true) => catalog.record_input(input),
+            Ok(false) => {
+                tracing::warn!(?input, retry_delay = ?RETRY_DELAY, "too little free disk space to build a new index");
+                self.retry_at = Some(now + RETRY_DELAY);
+            }
             Err(cause @ StoreError::Write { .. }) => {
                 tracing::warn!(?input, %cause, retry_delay = ?RETRY_DELAY, "cannot write a new index");
                 self.retry_at = Some(now + RETRY_DELAY);

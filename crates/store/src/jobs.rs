@@ -22,7 +22,7 @@ pub(crate) enum Completion {
     /// A job of `IndexBuilds`.
     IndexBuild {
         input: InputId,
-        result: Result<()>,
+        result: Result<bool>,
     },
     Chunk {
         input: InputId,

@@ -41,6 +41,10 @@ impl RetiredBases {
         generations.flat_map(|it| &it.bases).rfind(|base| is_usable(&base.version)).cloned()
     }
 
+    pub fn count_generations(&self, input: InputId) -> usize {
+        self.generations.get(&input).map_or(0, VecDeque::len)
+    }
+
     pub fn get_next_expiration(&self) -> Option<Instant> {
         self.expirations.front().map(|(time, _)| *time)
     }

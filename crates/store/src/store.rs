@@ -169,6 +169,13 @@ impl Store {
         }
     }
 
+    /// As `retire_bases`, unless `input` already has retired bases. So repeated calls keep only one further copy on disk.
+    pub fn retire_bases_once(&mut self, input: InputId) {
+        if self.retired_bases.count_generations(input) == 0 {
+            self.retire_bases(input);
+        }
+    }
+
     /// Removes `input`, and starts to collect its rows.
     pub fn start_load(&mut self, input: InputId, layout: &StoredLayout) {
         assert!(self.is_open, "input {input:?} is loaded before the store is open");

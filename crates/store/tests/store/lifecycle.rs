@@ -242,6 +242,18 @@ fn skip_a_base_that_is_not_in_the_history() {
 }
 
 #[test]
+fn keep_one_retired_copy_across_repeated_reloads() {
+    let mut driver = start_loaded_store();
+    let file_count = driver.list_run_files().len();
+    for _ in 0..4 {
+        driver.store.retire_bases_once(driver.input);
+        driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..100, "b"));
+        driver.run_for(3 * SECOND);
+    }
+    assert_eq!(driver.list_run_files().len(), 2 * file_count);
+}
+
+#[test]
 fn keep_a_retired_base_with_its_columns_for_the_retention() {
     let mut driver = start_loaded_store();
     let (input, version) = (driver.input, Version::new(1, 1));
