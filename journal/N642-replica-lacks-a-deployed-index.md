@@ -10,6 +10,7 @@ the build counted as a stall, which moved the views and made the other replica b
 
 **Fix.** The store builds every missing index of its inputs in the background, one layer at a time. It also does so after a restart, and for layers that a running
 merge or load wrote with the earlier layout. A read still builds what it lacks, so a failed write pauses nothing else, and is retried after 60 s.
+A job starts only with four times the size of its layer free: the first version filled a small disk at every retry. With less space, the first read builds the index, as before.
 
 **Result.** With 3M rows, a failover took 0.9 s instead of 4.5 s.
 

@@ -12,3 +12,7 @@ have no proof. It used to give up at the first, although an older one was usable
 **Test.** `resume_from_below_a_rewind_that_exceeds_the_history` in `crates/simulation`. On real processes, the token resumes in 0.1 s.
 
 **Cost.** Both copies of a reloaded input stay on disk for 5.5 minutes. A full disk drops the retired one at once, and a restart loses it (N524).
+
+**Still open.** The first version kept one more copy per rewind: 60 MB grew to 604 MB after eight. A rewind now retires nothing while the input has retired bases, so tokens
+from between the two reloads expire (`keep_one_retired_copy_across_repeated_reloads` in `crates/store`).
+Expected failure: `find_the_base_from_between_two_reloads` in `crates/store`.

@@ -21,7 +21,8 @@ This chooses whom to ask. No frontier depends on it, and the protocol is unchang
 **Tests.** `keep_a_source_whose_commit_takes_700_ms_to_transfer` and `leave_a_source_whose_transfers_would_exceed_the_delivery_limit` in `crates/reader`;
 `estimate_the_arrival_of_a_frame_from_its_later_reads` in `crates/runtime`.
 
-**Cost.** Large commits from a server whose own link is slow can keep the reader on it for a lag of 1.4 s instead of 0.4 s.
+**Cost.** Large commits from a server whose own link is slow can keep the reader on it for a lag of 1.4 s instead of 0.4 s. If each ends within 1.2 s, the reader stays there:
+in one test the median delivery took 0.5 s instead of 0.01 s.
 
 **Still open.** A commit or a burst that needs over 1.2 s on the engine's link still changes the source twice in 10 s.
 Expected failure: `keep_a_source_whose_commit_takes_1500_ms_on_the_link_of_the_reader` in `crates/reader`.

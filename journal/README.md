@@ -413,7 +413,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
 | N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
-| N743 | fixed | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
+| N743 | **partly fixed** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
@@ -423,6 +423,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
 | N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
+| N961 | **partly fixed** | [the resumes of recent tokens aborted both engines](N961-unlimited-evaluations.md) |
 | N950 | fixed | [a restart after a large unpublished commit reloads](N950-streamed-commit-passes-the-anchor.md) |
 | N951 | fixed | [after the crash of a backend, a failover reports surviving commits as rewound](N951-no-sample-after-a-backend-crash.md) |
 | N952 | fixed | [a restore during the upgrade confirms a lost commit above the anchor](N952-restore-during-the-upgrade.md) |

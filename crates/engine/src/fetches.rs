@@ -829,4 +829,13 @@ mod tests {
         assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::Normal)), [32, 16]);
         assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::High)), [4, 2]);
     }
+
+    #[test]
+    #[should_panic(expected = "N961: the limit of evaluations ignores their operator state")]
+    fn start_one_evaluation_at_a_time_without_knowing_its_size() {
+        let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
+        fetches.evaluating.push(PendingFetch::create_resume(&mut gateways, 0));
+        let can_start = fetches.can_start_evaluation(&fetches.evaluating[0].tenant, MemoryPressure::Normal);
+        assert!(!can_start, "N961: the limit of evaluations ignores their operator state");
+    }
 }

@@ -1,0 +1,16 @@
+# N961: the resumes of recent tokens aborted both engines
+
+**Found by** an independent model that tested resumes under a memory limit.
+
+**Symptom.** 150 tabs with tokens of different versions reconnected together, to 30 views with 2 MB of operator state each. Engines at half of their budget of 512 MiB failed to allocate memory.
+
+**Cause.** Every resume within the history started its evaluation at once, and each has the operator state of a whole view. `76a3214` evaluated one at a time.
+
+**Fix.** At most 32 evaluations run at a time, and 4 from 65% of the budget. A tenant gets half of those. The other resumes wait like any blocked fetch.
+
+**Test.** `limit_the_concurrent_evaluations_of_all_tenants_and_of_each` in `crates/engine`.
+
+**Cost.** Two tenants with many long evaluations delay the resumes of others. From 65% of the budget, a takeover finishes its resumes more slowly.
+
+**Still open.** The limit counts evaluations, not bytes, so 32 of very large views can exceed the budget.
+Expected failure: `start_one_evaluation_at_a_time_without_knowing_its_size` in `crates/engine`.
