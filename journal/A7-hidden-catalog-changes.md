@@ -31,3 +31,6 @@ never copied (N415). And the connection left none for the copy under a tight lim
 For an equal count, the tests are `copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed` and
 `copy_after_a_shadowing_table_that_was_counted_while_uncommitted_is_committed_and_dropped`. While a name has a hidden entry, each check costs one more query.
 If the horizon stops between the bound and the deleting transaction, or other DDL was open during the shadowing, the table is copied once more.
+
+**Remaining.** Distrusting the count at every advance of the horizon [copied the table without end](N971-lagging-slot-repeats-copies.md) beside a lagging slot. So after one further copy, the count
+is trusted again while that slot lags. `distrust_a_count_after_a_lagging_slot_has_passed_the_deleting_transaction` in `crates/postgres` is expected to fail.

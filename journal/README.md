@@ -126,7 +126,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A4 | fixed | [a generated interval ignores its precision](A4-generated-interval-modifier.md) |
 | A5 | fixed | [a NOT NULL constraint is applied to earlier versions](A5-early-not-null.md) |
 | A6 | fixed | [a primary key that is not valid merges rows](A6-invalid-primary-key.md) |
-| A7 | fixed | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
+| A7 | **partly fixed**, the rest **given up** | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
 | A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
 | A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
 | A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
@@ -504,6 +504,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
 | N915 | **partly fixed** | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
+| N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
+| N971 | fixed | [one hidden name copies its table at every advance of another slot](N971-lagging-slot-repeats-copies.md) |
+| N974 | fixed | [a deploy's copy drops the wait for the catalog](N974-copy-drops-the-wait.md) |
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |

@@ -360,6 +360,8 @@ fn build_schema(
         }
         let Some(mut table) = build_table(upstream, declared, &catalog.text, &mut unsupported) else { continue };
         table.id = previous.find_table(&table.name).map_or(next_table_id, |table| table.id);
+        // It is a part of the queries' fingerprints, which are compared with the deployed ones.
+        table.original_id = previous.find_table(&table.name).and_then(|table| table.original_id);
         next_table_id = next_table_id.max(TableId(table.id.0 + 1));
         table.partition_column = partition_column_name.as_deref().and_then(|name| find_partition_column(&table, name));
         tables.insert(table.id, table);

@@ -818,8 +818,8 @@ fn copy_after_a_shadowing_table_that_was_counted_while_uncommitted_is_committed_
 }
 
 fn advance_catalog_xmin(script: &mut Script) {
-    // The view shows a `catalog_xmin` before it takes effect, so the slot must advance twice.
-    for _ in 0..2 {
+    // The view shows a `catalog_xmin` before it takes effect, and the source reads it later, so the slot must advance thrice.
+    for _ in 0..3 {
         let xid = query_integer(&mut script.client, "SELECT txid_current()");
         let slot_count_sql =
             format!("SELECT count(*) FROM pg_replication_slots WHERE catalog_xmin::text::bigint <= {xid}");

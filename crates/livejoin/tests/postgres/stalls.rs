@@ -511,3 +511,14 @@ fn answer_a_deploy_while_a_deployed_table_is_unpublished() {
     database.execute("ALTER PUBLICATION livejoin ADD TABLE notes");
     Recorder::start_for_query(&cluster, "notes").wait_for_rows(&cluster, &vec![vec!["3".to_owned()]]);
 }
+
+#[test]
+fn delay_no_query_at_a_catalog_read_after_a_deploy_that_reads_a_further_column() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, points integer)");
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    write_query(&cluster.get_path(""), "SELECT points FROM items");
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap().status.success());
+    database.execute("ALTER TABLE items ADD note text; INSERT INTO items VALUES (1, 1, 7)");
+    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["7".to_owned()]]);
+    assert!(!cluster.read_file("up.log").contains("the definition of a column may have changed"));
+}

@@ -1,6 +1,7 @@
 -- Returns a `Horizon`. A `VACUUM`, logical decoding and an invalidated slot keep no rows by their own ids.
 SELECT json_build_object(
     'oldest_xid', min(full_xid::text::bigint - deferred_count),
+    'end_xid', max(base_xid),
     'running_xids', ARRAY(
         SELECT backend_xid::text::bigint FROM pg_stat_activity WHERE backend_xid IS NOT NULL
         UNION ALL SELECT transaction::text::bigint FROM pg_prepared_xacts))

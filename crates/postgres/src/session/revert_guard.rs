@@ -63,7 +63,7 @@ struct HiddenEntries {
     child_count: u64,
     /// Of the schemas that precede the table's on the search path, and of their relations with its name.
     name_count: u64,
-    /// The entries of `name_count` stay while `Horizon::oldest_xid` is at most this. 0 if it is not known.
+    /// The entries of `name_count` count as kept while `Horizon::oldest_xid` is at most this. 0 if it is not known.
     #[serde(default)]
     retention_xid: i64,
     /// The open transactions whose commit may make one of them visible.
@@ -75,6 +75,8 @@ struct HiddenEntries {
 struct Horizon {
     /// No catalog row that this transaction or a later one has deleted has been removed.
     oldest_xid: i64,
+    /// No transaction from this id on has ended.
+    end_xid: i64,
     /// Only top-level transactions.
     running_xids: BTreeSet<u32>,
 }
@@ -95,7 +97,7 @@ fn has_hidden_name(states: &TableStates) -> bool {
 }
 
 impl HiddenEntries {
-    /// Returns how many entries of `name_count` are certainly still hidden entries at `horizon`.
+    /// Returns how many entries of `name_count` count as hidden entries at `horizon`.
     fn count_kept_names(&self, horizon: &Horizon) -> u64 {
         let is_kept = horizon.oldest_xid <= self.retention_xid && self.writer_xids.is_subset(&horizon.running_xids);
         if is_kept { self.name_count } else { 0 }
@@ -111,6 +113,10 @@ impl HiddenEntries {
         self.retention_xid = self.retention_xid.max(deleter_xid_min);
         if self.name_count <= old.name_count {
             self.writer_xids = &old.writer_xids & &horizon.running_xids;
+            // The entries have caused a second copy. A lagging slot would cause another with each advance.
+            if horizon.oldest_xid > old.retention_xid {
+                self.retention_xid = self.retention_xid.max(horizon.end_xid);
+            }
         }
     }
 }
@@ -268,5 +274,37 @@ impl RevertGuard {
             table_entries.writer_xids.clone_from(&writer_xids);
         }
         Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_horizon(oldest_xid: i64) -> Horizon {
+        Horizon { oldest_xid, end_xid: 1000, ..Horizon::default() }
+    }
+
+    /// Returns the observation of one entry after the horizon has advanced from 100 to 200.
+    fn observe_entry_after_an_advance() -> HiddenEntries {
+        let [old, mut new] =
+            [100, 200].map(|retention_xid| HiddenEntries { name_count: 1, retention_xid, ..HiddenEntries::default() });
+        assert_eq!(old.count_kept_names(&create_horizon(200)), 0);
+        new.narrow_bounds(&old, 0, &create_horizon(200));
+        new
+    }
+
+    #[test]
+    fn distrust_a_count_only_once_while_a_lagging_slot_advances() {
+        let entries = observe_entry_after_an_advance();
+        assert_eq!([300, 1000, 1001].map(|xid| entries.count_kept_names(&create_horizon(xid))), [1, 1, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "A7: an entry that may have been removed counts as kept")]
+    fn distrust_a_count_after_a_lagging_slot_has_passed_the_deleting_transaction() {
+        let deleter_xid = 500;
+        let kept_count = observe_entry_after_an_advance().count_kept_names(&create_horizon(deleter_xid + 1));
+        assert_eq!(kept_count, 0, "A7: an entry that may have been removed counts as kept");
     }
 }

@@ -218,12 +218,17 @@ impl Tables {
             let exact_copy =
                 self.find_copy(&name, true).filter(|live| !live.revision.may_omit_value_of(&copy.revision));
             let original_id = exact_copy.map(|live| live.original_id.unwrap_or(live.id));
+            // The staged copy's snapshot may precede the catalog for which the live one waits.
+            let change_lsn = self.find_copy(&name, true).and_then(|live| live.revision.collation_change_lsn);
             self.remove_copies(replica, |_, copy| copy.is_live && copy.get_name() == name);
             self.discard_causes.remove(&name);
             self.uncopyable_names.remove(&name);
             let copy = self.copies.iter_mut().find(|copy| copy.id == id).expect("the staged copy is kept");
             copy.is_live = true;
             copy.original_id = original_id;
+            if change_lsn > copy.revision.collation_change_lsn {
+                Arc::make_mut(&mut copy.revision).collation_change_lsn = change_lsn;
+            }
         }
     }
 
