@@ -14,15 +14,14 @@ can fail is now also gated by the later operands that have no such subquery.
 That first fix left operands that both have such a subquery in their written order. If one of them tests a claim, they now run in this
 order: those that can fail only by their row count or a parameter before those that can fail on a value, and within each, those that test a claim first.
 
-No fixed order suits two operands that both test a claim, or a subquery that returns two rows. So each such subquery now has a test that cannot fail, and
-that tells whether the subquery would (`binder/failure_tests.rs`). For those rows only, a copy of the later operands with a claim runs first, and the subquery
-is skipped if they decide. Evaluating a muted copy of each operand as the other's gate was rejected: two failing operands would hide each other.
+**Failed attempt.** No fixed order suits two operands that both test a claim, or a subquery that returns two rows. So each such subquery got a second, infallible
+subquery that told whether it would fail. For those rows only, a copy of the later operands with a claim ran first. That test read all inner rows for each outer row
+([N981](N981-failure-test-scans-the-inner-table.md)), and escaped the tenant's gate ([N982](N982-failure-test-skips-the-gate.md)). Both need no invalid
+cast, so they were worse than this bug, and the attempt was reverted. Evaluating a muted copy of each operand as the other's gate was rejected: two failing operands would hide each other.
 
-**Open.** A subquery with `LIMIT`, a window or a recursion is not copied, since a copy need not have the same rows, and a union has no test. Neither has an
-expression on the result of an inner subquery that can fail. Those need subqueries whose error is a value.
-The expected failure is `ignore_an_invalid_value_in_a_limited_subquery_with_a_claim`.
+**Open.** A subquery that tests a claim or returns two rows still fails before a tenant condition whose own subquery can fail. A fix needs subqueries whose error is a value.
+The expected failure is `ignore_an_invalid_value_between_two_fallible_subqueries_with_claims`.
 
-**Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes`,
-`ignore_an_invalid_value_that_a_later_fallible_subquery_excludes` and `ignore_an_invalid_value_between_two_fallible_subqueries_with_claims` in `differential`.
+**Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` and `ignore_an_invalid_value_that_a_later_fallible_subquery_excludes` in `differential`.
 
-**Cost.** The test of such a subquery reads all rows of its key a second time. The remaining operands are evaluated after an error. Some statements that fail in PostgreSQL's plan return rows.
+**Cost.** The remaining operands are evaluated after an error. Some statements that fail in PostgreSQL's plan return rows.

@@ -168,62 +168,15 @@ fn fail_in_a_nested_subquery_that_no_operand_excludes() {
     check_statements(&[statement], &[condition], &[ROWS]);
 }
 
-/// Each fails if the `value` of `f` is not a number, or if its team has two members.
-const FALLIBLE_SUBQUERIES: &[&str] = &[
-    "f.value::int IN (SELECT team_id + 4 FROM members WHERE user_id = :jwt_sub)",
-    "f.value::int NOT IN (SELECT team_id FROM members WHERE user_id = :jwt_sub)",
-    "f.value::int > ALL (SELECT team_id FROM members WHERE user_id = :jwt_sub)",
-    "EXISTS (SELECT FROM $fields g WHERE g.id = f.id AND g.name <> :jwt_sub AND g.value::int > 3)",
-    "EXISTS (SELECT FROM $fields g WHERE g.id = f.id AND g.name <> :jwt_sub AND g.value::int IN (SELECT id FROM sizes))",
-    "EXISTS (SELECT FROM $fields g WHERE g.id = f.id AND g.name <> :jwt_sub AND to_timestamp(g.value::int) < now())",
-    "(SELECT sum(g.value::int) FROM $fields g WHERE g.project_id = f.project_id AND g.name <> :jwt_sub) > 3",
-    "(SELECT g.value::int FROM $fields g WHERE g.id = f.id AND g.name <> :jwt_sub) > 3",
-    "(SELECT user_id FROM members m WHERE m.team_id = f.team_id) = 'ann'",
-    "(SELECT user_id FROM members m WHERE m.team_id = f.team_id) = :jwt_sub",
-];
-
-const FALLIBLE_TENANT_CONDITIONS: &[(&str, &str)] = &[
-    ("", "EXISTS (SELECT FROM members m WHERE m.team_id + 0 = f.team_id AND m.user_id = :jwt_sub)"),
-    ("", "f.team_id + 0 IN (SELECT team_id FROM members WHERE user_id = :jwt_sub)"),
-];
-
-fn check_nested_subqueries(subqueries: &[&str], transactions: &[&str]) {
-    let templates = [
-        "SELECT f.id FROM $fields f WHERE $subquery AND $conditions OR f.id = 0",
-        "SELECT f.id FROM $fields f GROUP BY f.id, f.team_id, f.project_id, f.name, f.value
-         HAVING $subquery AND $conditions OR count(*) > 1",
-        "SELECT count(*) FILTER (WHERE NOT (NOT ($subquery) OR NOT ($conditions))) FROM $fields f",
-    ];
-    let statements = Vec::from_iter(subqueries.iter().flat_map(|it| templates.map(|sql| sql.replace("$subquery", it))));
-    check_statements(&Vec::from_iter(statements.iter().map(String::as_str)), FALLIBLE_TENANT_CONDITIONS, transactions);
-}
-
-#[test]
-fn ignore_an_invalid_value_between_two_fallible_subqueries_with_claims() {
-    let transactions = [
-        ROWS,
-        "UPDATE fields SET value = 'secret' WHERE id = 2",
-        "INSERT INTO members VALUES ('cy', 2)",
-        "UPDATE fields SET value = '6' WHERE id = 3",
-    ];
-    check_nested_subqueries(FALLIBLE_SUBQUERIES, &transactions);
-}
-
-#[test]
-fn fail_in_the_first_of_two_fallible_subqueries_on_an_own_row() {
-    let statement = "SELECT f.id FROM $fields f
-        WHERE 1 / (f.id - :id) IN (SELECT team_id FROM members WHERE user_id = :jwt_sub) AND $conditions OR f.id = 0";
-    check_statements(&[statement], FALLIBLE_TENANT_CONDITIONS, &[ROWS]);
-}
-
 #[test]
 #[should_panic(expected = "N80: a nested subquery fails on a row that a later subquery excludes")]
-fn ignore_an_invalid_value_in_a_limited_subquery_with_a_claim() {
-    let subquery = "(SELECT g.value::int FROM $fields g WHERE g.project_id = f.project_id AND g.name <> :jwt_sub
-        ORDER BY g.id LIMIT 1) > 3";
+fn ignore_an_invalid_value_between_two_fallible_subqueries_with_claims() {
+    let statement = "SELECT f.id FROM $fields f
+        WHERE f.value::int IN (SELECT team_id FROM members WHERE user_id = :jwt_sub) AND $conditions OR f.id = 0";
+    let condition = ("", "EXISTS (SELECT FROM members m WHERE m.team_id + 0 = f.team_id AND m.user_id = :jwt_sub)");
     let transactions = [ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2"];
-    check_nested_subqueries(&[subquery], &transactions[..1]);
-    let outcome = std::panic::catch_unwind(|| check_nested_subqueries(&[subquery], &transactions));
+    check_statements(&[statement], &[condition], &transactions[..1]);
+    let outcome = std::panic::catch_unwind(|| check_statements(&[statement], &[condition], &transactions));
     assert!(outcome.is_ok(), "N80: a nested subquery fails on a row that a later subquery excludes");
 }
 

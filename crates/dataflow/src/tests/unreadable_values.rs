@@ -88,6 +88,16 @@ fn ignore_a_condition_on_an_unreadable_row_that_a_later_join_excludes() {
 }
 
 #[test]
+fn ignore_an_unreadable_row_of_a_nested_subquery_that_an_outer_operand_excludes() {
+    let sql = "SELECT u.id FROM users u
+        WHERE (EXISTS (SELECT FROM comments c WHERE c.author_id = u.id AND c.issue_id <> :jwt_sub AND c.body::int > 3)
+               OR (SELECT name::boolean FROM users WHERE id = :jwt_sub))
+              AND u.manager_id = :jwt_sub
+           OR u.name = 'public'";
+    assert_eq!(list_failures(sql), [false, true]);
+}
+
+#[test]
 #[should_panic(expected = "X1: an order on an unreadable value fails a view whose join excludes its row")]
 fn ignore_an_order_on_an_unreadable_row_that_a_later_join_excludes() {
     let template = "SELECT c.id FROM comments c $tables WHERE c.issue_id = 1 AND $tenant ORDER BY c.body LIMIT 5";

@@ -10,7 +10,6 @@ mod collation;
 mod derivation;
 mod domain_arrays;
 mod expression;
-mod failure_tests;
 mod fallible_operands;
 mod from;
 mod operator;

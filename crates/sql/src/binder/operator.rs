@@ -103,7 +103,7 @@ impl ExpressionBinder<'_, '_> {
             }
             operands.push(operand);
         }
-        self.items.extend(order_operands(fallible_operands, self.binder.schema, &mut self.binder.variables));
+        self.items.extend(order_operands(fallible_operands, &self.binder.variables));
         Ok(if is_conjunction { Scalar::new_and(operands) } else { Scalar::new_or(operands) })
     }
 

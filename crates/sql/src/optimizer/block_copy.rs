@@ -7,7 +7,7 @@ use crate::relation::{Block, Item, Reduce, Variables};
 
 /// The new variable for each one that the original defines.
 #[derive(Default)]
-pub(crate) struct Renaming(BTreeMap<Variable, Variable>);
+pub(super) struct Renaming(BTreeMap<Variable, Variable>);
 
 impl Renaming {
     /// A free variable of the block keeps its number.
@@ -62,7 +62,7 @@ impl Renaming {
 
 /// Returns whether a copy of `block` is certain to have the same rows. A limit or a window function need not break
 /// ties in the same way in both. Excluding windows and recursions also keeps nested copies from doubling the plan.
-pub(crate) fn is_repeatable(block: &Block) -> bool {
+pub(super) fn is_repeatable(block: &Block) -> bool {
     block.items.iter().all(|item| match item {
         Item::Reduce(reduce) if let Some(input) = match_row_test(reduce) => is_repeatable(input),
         Item::TopK(_) | Item::Windows { .. } | Item::Recursion(_) | Item::PreviousRows(_) => false,
@@ -80,7 +80,7 @@ fn match_row_test(reduce: &Reduce) -> Option<&Block> {
 }
 
 /// `block` must be repeatable.
-pub(crate) fn copy_block(block: &Block, variables: &mut Variables) -> (Block, Renaming) {
+pub(super) fn copy_block(block: &Block, variables: &mut Variables) -> (Block, Renaming) {
     let mut renaming = Renaming::default();
     renaming.add_definitions(block, variables);
     let mut copy = block.clone();

@@ -84,7 +84,7 @@ impl Conditions {
 }
 
 /// Replaces the references to the `Map` items among `items` by their expressions.
-pub(crate) fn inline_computed_columns(items: &[Item], mut scalar: Scalar) -> Scalar {
+pub(super) fn inline_computed_columns(items: &[Item], mut scalar: Scalar) -> Scalar {
     for item in items.iter().rev() {
         if let Item::Map(variable, expression) = item
             && scalar.count_nodes() + expression.count_nodes() <= INLINED_SIZE_MAX

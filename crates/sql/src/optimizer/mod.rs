@@ -15,8 +15,8 @@
 //! predicates, and a subquery below `CASE` keeps its gate. A scalar subquery that reads no column of its block may precede
 //! all of it.
 
-pub(crate) mod block_copy;
-pub(crate) mod conditions;
+mod block_copy;
+mod conditions;
 mod cost;
 mod fallible;
 mod first_rows;
@@ -33,7 +33,7 @@ mod rewrite;
 mod scan;
 mod time_windows;
 mod union_columns;
-pub(crate) mod uniqueness;
+mod uniqueness;
 mod window_partitions;
 mod windows;
 

@@ -53,7 +53,7 @@ pub(super) fn compute_closure(schema: &Schema, block: &Block, given: &VariableSe
     }
 }
 
-pub(crate) fn is_block_unique(schema: &Schema, block: &Block, fixed: &VariableSet) -> bool {
+pub(super) fn is_block_unique(schema: &Schema, block: &Block, fixed: &VariableSet) -> bool {
     !compute_closure(schema, block, fixed).is_item_determined.contains(&false)
 }
 
