@@ -498,7 +498,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
-| N812 | fixed | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N812 | **partly fixed** | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N871 | fixed | [`FROM ONLY` a partitioned table returned its partitions' rows](N871-only-a-partitioned-table.md) |
 | N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
@@ -507,6 +507,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
 | N971 | fixed | [one hidden name copies its table at every advance of another slot](N971-lagging-slot-repeats-copies.md) |
 | N974 | fixed | [a deploy's copy drops the wait for the catalog](N974-copy-drops-the-wait.md) |
+| N980 | fixed | [`check` refused "a member of every project, or an administrator"](N980-sound-alternatives-are-refused.md) |
+| N981 | fixed | [the failure test of a nested subquery read all inner rows for each outer row](N981-failure-test-scans-the-inner-table.md) |
+| N982 | fixed | [the failure test of a nested subquery read another tenant's unreadable value](N982-failure-test-skips-the-gate.md) |
+| N983 | fixed | [an upgrade reset a query with a failure test](N983-failure-test-resets-on-upgrade.md) |
 | N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |

@@ -1,14 +1,14 @@
 //! Derives how a plan's rows and values respond when a client adds elements to an array parameter.
 //!
 //! A direction is recorded only for the patterns that test all elements. Any other expression has none, so a guard that
-//! relies on it is refused.
+//! relies on it is refused. Beside a recognized test, an alternative is refused only if it is known to ignore elements.
 
 use std::collections::BTreeMap;
 
 use livejoin_data::{AggregateFunction, Bump, Comparison, DataType, Datum, Function};
 
 use crate::claim_restrictions::ClaimRestrictions;
-use crate::element_effect::{Effect, ValueKind};
+use crate::element_effect::{Dependence, Effect, ValueKind};
 use crate::plan::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable, WindowFunction};
 use crate::relation::VariableSet;
 use crate::scalar::ScalarExt;
@@ -45,7 +45,8 @@ impl Analysis {
 
     /// Returns the effect on the rows of `node`, and records the effects on its columns.
     fn analyze_node(&mut self, node: &Node) -> Effect {
-        let inputs: Vec<Effect> = list_analyzed_inputs(node).into_iter().map(|it| self.analyze_node(it)).collect();
+        let input_nodes = list_analyzed_inputs(node);
+        let inputs: Vec<Effect> = input_nodes.iter().map(|input| self.analyze_node(input)).collect();
         let rows = Effect::merge_conjuncts(inputs.iter().copied());
         match &node.operator {
             Operator::Scan(scan) => {
@@ -60,7 +61,7 @@ impl Analysis {
             Operator::Filter { predicate, .. } => Effect::merge_conjuncts([rows, self.analyze_scalar(predicate)]),
             Operator::Join { kind: JoinKind::Left, right, .. } => {
                 if inputs[1].reads_elements {
-                    let is_incomplete = inputs[1].is_incomplete || self.restrictions.is_node_restricted(right);
+                    let is_incomplete = inputs[1].is_incomplete || self.restrictions.is_node_restricted(input_nodes[1]);
                     let effect = Effect { is_incomplete, kind: ValueKind::OuterColumn, ..inputs[1] };
                     right.columns.iter().for_each(|column| _ = self.variable_effects.entry(*column).or_insert(effect));
                 }
@@ -74,7 +75,7 @@ impl Analysis {
                     let is_aggregate = effect.kind == ValueKind::Aggregate;
                     *effect = if is_aggregate { Effect { is_incomplete: true, ..*effect } } else { Effect::PARTIAL };
                 }
-                Effect { is_incomplete: true, can_increase: rows.can_increase && offset.is_none(), ..rows }
+                Effect { is_incomplete: true, ..if offset.is_some() { rows.remove_increase() } else { rows } }
             }
             Operator::Map { columns, .. } => {
                 for (variable, value) in columns {
@@ -155,7 +156,7 @@ impl Analysis {
             (Function::Coalesce, _) => Some(Effect::merge_alternatives(effects.to_vec())),
             (Function::IsNull, _) if !effects[0].is_partial && effects[0].kind != ValueKind::OuterColumn => {
                 // An array or an aggregate is NULL whatever the values of the elements are.
-                Some(Effect::NONE)
+                Some(Effect { dependence: effects[0].dependence, ..Effect::NONE })
             }
             (Function::Any(_), _) if !effects[0].is_partial => match_quantifier(effects[0], effects[1]),
             (Function::All(_), _) if !effects[0].is_partial => {
@@ -185,7 +186,7 @@ impl Analysis {
             ("||" | "array_cat" | "array_append" | "array_prepend", [_, _])
                 if arguments.iter().zip(effects).any(|(it, effect)| is_array_typed(it) && has_all_elements(effect)) =>
             {
-                Some(Effect { kind: ValueKind::Concatenation, reads_elements: true, ..Effect::NONE })
+                Some(Effect { kind: ValueKind::Concatenation, reads_elements: true, ..Effect::LENGTH })
             }
             ("@>", [container, content]) | ("<@", [content, container]) => match container.kind {
                 ValueKind::Array | ValueKind::Concatenation => (!has_all_elements(content)).then_some(Effect::INCREASE),
@@ -194,10 +195,16 @@ impl Analysis {
                     .then_some(Effect::DECREASE),
             },
             ("&&", [left, right]) if has_all_elements(left) || has_all_elements(right) => Some(Effect::INCREASE),
+            ("[]", [array, index]) if array.kind == ValueKind::Array => {
+                Some(Effect::merge_arguments([Effect { dependence: Dependence::Subset, ..Effect::PARTIAL }, *index]))
+            }
+            ("array_position", [array, value]) if has_all_elements(array) && !value.reads_elements => {
+                Some(Effect::INCREASE)
+            }
             ("?" | "?|", [list, _]) if has_all_elements(list) => Some(Effect::INCREASE),
             (_, [value, ..]) if LENGTH_FUNCTIONS.contains(&name) && value.kind == ValueKind::Aggregate => Some(*value),
             (_, [value, ..]) if (LENGTH_FUNCTIONS.contains(&name) || name == "length") && has_all_elements(value) => {
-                Some(Effect::NONE)
+                Some(Effect::LENGTH)
             }
             _ => None,
         }
@@ -232,7 +239,13 @@ impl Analysis {
                 Greater | LessOrEqual => None,
             };
         }
-        let effect = Effect { is_incomplete: false, ..left_effect.remove_kind() };
+        // A test for existence, as in `NOT IN`, selects no subset of the outer rows' elements.
+        let mut effect = Effect { is_incomplete: false, is_partial: false, ..left_effect.remove_kind() };
+        let is_positive_test = comparison == Greater && right.as_integer_literal() == Some(0);
+        if is_positive_test && left_effect.kind == ValueKind::Aggregate && !effect.can_increase {
+            // One element makes the count of its group positive.
+            effect.dependence = Dependence::Subset;
+        }
         match (comparison, right.as_literal()?) {
             _ if left_effect.kind == ValueKind::OuterColumn => None,
             (Greater | NotEqual, Datum::Integer(0)) | (GreaterOrEqual, Datum::Integer(1)) => Some(effect),
@@ -244,29 +257,42 @@ impl Analysis {
         }
     }
 
-    /// Returns whether `scalar` is the length of the whole array, or a function of it that is never smaller.
+    /// Returns whether `scalar` is the length of the whole array, or a function of it that is not known to be smaller.
     fn is_total(&self, scalar: &Scalar) -> bool {
         let is_whole_array = |argument: &Scalar| self.analyze_scalar(argument).kind == ValueKind::Array;
         let is_at_least = |length: i64| {
             let mut total = scalar.clone();
             total.replace_subexpressions(&|value| match value.as_call()? {
                 (Function::IsNull, [array]) if is_whole_array(array) => Some(Scalar::new_boolean(false)),
+                (Function::Compare(comparison @ (Comparison::Equal | Comparison::NotEqual)), [array, other])
+                    if is_whole_array(array) && other.as_literal().is_some() =>
+                {
+                    Some(Scalar::new_boolean(*comparison == Comparison::NotEqual))
+                }
+                (function, [array, ..]) if function.get_name() == "array_lower" && is_whole_array(array) => {
+                    Some(Scalar::new_literal(Datum::Integer(1), value.data_type.clone()))
+                }
                 (function, [array, ..]) if LENGTH_FUNCTIONS.contains(&function.get_name()) && is_whole_array(array) => {
                     Some(Scalar::new_literal(Datum::Integer(length), value.data_type.clone()))
                 }
                 _ => None,
             });
             let total = Scalar::new_call(Function::Cast, vec![total], DataType::BigInt);
-            total.list_variables().is_empty()
-                && matches!(total.evaluate(&|_| Datum::Null, &Bump::new()), Ok(Datum::Integer(it)) if it >= length)
+            if !total.list_variables().is_empty() {
+                return self.analyze_scalar(scalar).dependence != Dependence::Subset;
+            }
+            // No comparison with NULL or an error passes.
+            !matches!(total.evaluate(&|_| Datum::Null, &Bump::new()), Ok(Datum::Integer(it)) if it < length)
         };
-        (scalar.data_type.is_integer() || matches!(scalar.data_type, DataType::Numeric(_) | DataType::Double))
+        (scalar.data_type.is_integer()
+            || matches!(scalar.data_type, DataType::Numeric(_) | DataType::Real | DataType::Double))
             && scalar.list_variables() == VariableSet::from([self.parameter])
             && SAMPLE_LENGTHS.into_iter().all(is_at_least)
     }
 }
 
 /// Skips the `LIMIT 1` that the planner adds to a test for existence, since it hides no row from a condition.
+/// Also skips the gate of a subquery, which is false only if the enclosing expression does not read the result.
 fn list_analyzed_inputs(node: &Node) -> Vec<&Node> {
     if let Operator::Reduce { input, aggregates, .. } = &node.operator
         && let Operator::TopK { input, order, limit: Some(limit), offset: None } = &input.operator
@@ -275,6 +301,12 @@ fn list_analyzed_inputs(node: &Node) -> Vec<&Node> {
         && aggregates.iter().all(|aggregate| aggregate.list_scalars().next().is_none())
     {
         return vec![input];
+    }
+    if let Operator::Join { kind: JoinKind::Left, left, right } = &node.operator
+        && let Operator::Join { kind: JoinKind::Inner, left: gate, right: subquery } = &right.operator
+        && matches!(&gate.operator, Operator::Filter { input, .. } if input.operator == Operator::SingleRow)
+    {
+        return vec![left, subquery];
     }
     node.list_inputs()
 }

@@ -11,7 +11,18 @@ pub(crate) struct Effect {
     pub is_partial: bool,
     /// A claim or a `LIMIT` may have removed all rows of an element.
     pub is_incomplete: bool,
+    pub dependence: Dependence,
     pub kind: ValueKind,
+}
+
+/// How a value depends on the array. An expression has the greatest dependence of its operands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Dependence {
+    Independent,
+    /// It is known to ignore some elements, and does not read the array's length.
+    Subset,
+    /// It may test every element, or bound their number.
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,11 +53,13 @@ impl Effect {
         reads_elements: false,
         is_partial: false,
         is_incomplete: false,
+        dependence: Dependence::Independent,
         kind: ValueKind::Other,
     };
-    pub const INCREASE: Self = Self { can_increase: true, reads_elements: true, ..Self::NONE };
-    pub const DECREASE: Self = Self { can_decrease: true, reads_elements: true, ..Self::NONE };
-    pub const PARTIAL: Self = Self { is_partial: true, reads_elements: true, ..Self::NONE };
+    pub const LENGTH: Self = Self { dependence: Dependence::Unknown, ..Self::NONE };
+    pub const INCREASE: Self = Self { can_increase: true, reads_elements: true, ..Self::LENGTH };
+    pub const DECREASE: Self = Self { can_decrease: true, reads_elements: true, ..Self::LENGTH };
+    pub const PARTIAL: Self = Self { is_partial: true, reads_elements: true, ..Self::LENGTH };
 
     pub fn reverse_direction(self) -> Self {
         Self { can_increase: self.can_decrease, can_decrease: self.can_increase, ..self }
@@ -64,12 +77,25 @@ impl Effect {
     /// A partial conjunct can reject the rows of the additional element, so nothing increases.
     pub fn merge_conjuncts(effects: impl IntoIterator<Item = Self>) -> Self {
         let merged = Self::merge_flags(effects);
-        Self { can_increase: merged.can_increase && !merged.is_partial, ..merged }
+        if merged.is_partial { merged.remove_increase() } else { merged }
+    }
+
+    /// Returns the effect on a subset of the rows, which may omit those of the additional element.
+    pub fn remove_increase(self) -> Self {
+        let dependence = if self.can_increase { Dependence::Subset } else { self.dependence };
+        Self { can_increase: false, dependence, ..self }
+    }
+
+    /// Returns whether the condition is known to stay true with more elements. An unrecognized one may test them all.
+    fn is_satisfied_by_subset(self) -> bool {
+        let is_increasing = self.can_increase && self.kind != ValueKind::OuterColumn;
+        let reads_subset = self.dependence == Dependence::Subset || self.kind == ValueKind::IncompleteBoolAnd;
+        !self.can_decrease && (is_increasing || reads_subset)
     }
 
     /// An alternative that reads elements and stays true with more of them makes the others irrelevant.
     pub fn merge_alternatives(effects: Vec<Self>) -> Self {
-        let is_one_sufficient = effects.iter().any(|effect| effect.reads_elements && !effect.can_decrease);
+        let is_one_sufficient = effects.iter().any(|effect| effect.is_satisfied_by_subset());
         let merged = Self::merge_flags(effects);
         Self {
             can_decrease: merged.can_decrease && !is_one_sufficient,
@@ -94,6 +120,7 @@ impl Effect {
             reads_elements: left.reads_elements || right.reads_elements,
             is_partial: left.is_partial || right.is_partial,
             is_incomplete: left.is_incomplete || right.is_incomplete,
+            dependence: left.dependence.max(right.dependence),
             kind: ValueKind::Other,
         })
     }

@@ -336,8 +336,9 @@ fn refuse_guards_that_only_resemble_a_test_of_every_element() {
          WHERE team_id <> :jwt_team)",
         "SELECT 1 WHERE :ids::bigint[] = '{}' UNION SELECT 1 FROM issues WHERE id = (:ids)[1] AND team_id = :jwt_team",
         "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] OR array_position(:ids, :jwt_id) > 0",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT max(id) $own) > 5",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT title $own LIMIT 1) = 'open'",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (:ids)[1] > 0 AND EXISTS (SELECT $own)",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR EXISTS (SELECT $own OFFSET 1)",
+        "SELECT 1 WHERE EXISTS (SELECT $own) OR (SELECT title FROM issues WHERE id = :jwt_id) = 'admin'",
         "SELECT 1 WHERE coalesce((:ids::bigint[])[1] = ANY(:jwt_ids::bigint[]), :ids = '{}')",
         "SELECT 1 WHERE CASE WHEN :ids::bigint[] = '{}' THEN true ELSE (:ids)[1] = ANY(:jwt_ids::bigint[]) END",
         "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || :ids)",
@@ -365,6 +366,77 @@ fn refuse_guards_that_only_resemble_a_test_of_every_element() {
     let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
     let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
     assert_eq!(Vec::from_iter(outcomes), []);
+}
+
+#[test]
+#[should_panic(expected = "N812: 3 guards with an alternative that one element satisfies are accepted")]
+fn refuse_an_alternative_that_compares_the_value_of_one_row() {
+    let guards = [
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT max(id) $own) > 5",
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT title $own LIMIT 1) = 'open'",
+        "SELECT 1 WHERE CASE WHEN (SELECT max(id) $own) IS NOT NULL THEN true ELSE :ids <@ :jwt_ids::bigint[] END",
+    ];
+    let guard_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
+    assert!(guard_count == 0, "N812: {guard_count} guards with an alternative that one element satisfies are accepted");
+}
+
+#[test]
+#[should_panic(expected = "N812: a claim in the select list exempts a guard that tests only the client's rows")]
+fn refuse_a_test_of_own_rows_if_the_query_only_selects_a_claim() {
+    let queries = "-- name: guard
+        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL) IS TRUE;
+        -- name: result\n-- allow: guard
+        SELECT title, team_id = :jwt_team AS is_own FROM issues WHERE id = ANY(:ids)";
+    let is_refused = compile_files(SCHEMA, queries, None).is_err();
+    assert!(is_refused, "N812: a claim in the select list exempts a guard that tests only the client's rows");
+}
+
+#[test]
+fn accept_a_test_of_every_element_beside_a_sound_alternative() {
+    let full_tests = [
+        ":ids::bigint[] <@ :jwt_ids::bigint[]",
+        "NOT EXISTS (SELECT $foreign)",
+        "(SELECT count(*) $own) = cardinality(:ids)",
+        "(SELECT count(*) $own) = CASE WHEN :ids = '{}' THEN 0 ELSE array_length(:ids, 1) END",
+        "(SELECT count(*) $own) = array_upper(:ids, 1) - array_lower(:ids, 1) + 1",
+    ];
+    let alternatives = [
+        "(SELECT title FROM issues WHERE id = :jwt_id) = 'admin'",
+        "(SELECT title FROM issues WHERE team_id = :jwt_team) = 'admin'",
+        "(SELECT title::boolean FROM issues WHERE team_id = :jwt_team LIMIT 1)",
+        "(SELECT min(team_id) = :jwt_team AND max(team_id) = :jwt_team FROM issues WHERE id = ANY(:ids::bigint[]))",
+        "(SELECT id $foreign LIMIT 1) IS NULL",
+        "cardinality(:ids::bigint[]) = 1 AND (:ids)[1] = :jwt_id",
+        "to_jsonb(:ids::bigint[]) <@ :jwt_list::jsonb",
+    ];
+    let mut errors = Vec::new();
+    for full_test in full_tests {
+        for alternative in alternatives {
+            let conditions = [
+                format!("{full_test} OR {alternative}"),
+                format!("{alternative} OR {full_test}"),
+                format!("CASE WHEN {full_test} THEN true ELSE {alternative} END"),
+            ];
+            let guards = conditions.map(|condition| format!("SELECT 1 WHERE {condition}"));
+            errors.extend(guards.into_iter().filter_map(|guard| Some((find_array_guard_error(&guard)?, guard))));
+        }
+    }
+    assert_eq!(errors, []);
+}
+
+/// A second scan would lack the key or the early stop of the first, and read all rows for each outer row.
+#[test]
+fn scan_the_table_of_a_fallible_nested_subquery_once() {
+    for condition in ["inner_issue.id > t.id + 1", "inner_issue.id IN (t.id + 1, t.id + 2)"] {
+        let queries = format!(
+            "-- name: result\nSELECT t.id FROM teams t
+             WHERE EXISTS (SELECT FROM issues inner_issue WHERE inner_issue.team_id = :jwt_team AND {condition})
+                OR (SELECT title::boolean FROM issues WHERE id = :jwt_id)"
+        );
+        let application = compile_files(SCHEMA, &queries, None).unwrap();
+        let explanation = application.get_query("result").unwrap().explain(application.get_schema());
+        assert_eq!(explanation.matches("Scan issues inner_issue").count(), 1, "{explanation}");
+    }
 }
 
 #[test]
@@ -459,6 +531,7 @@ fn accept_guards_that_test_every_element_of_an_array() {
          HAVING bool_and(t.id = :jwt_team)",
         "SELECT 1 WHERE ARRAY(SELECT team_id FROM issues WHERE id = ANY(:ids)) <@ :jwt_teams::integer[]",
         "SELECT 1 WHERE :ids::bigint[] <@ ARRAY(SELECT id $own)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = ANY(:ids) AND id NOT IN (SELECT id $own LIMIT 100))",
         "SELECT 1 WHERE NOT EXISTS (SELECT $foreign LIMIT 1)",
         "SELECT 1 WHERE NOT EXISTS (SELECT id $foreign ORDER BY title LIMIT 5)",
         "SELECT 1 WHERE (SELECT count(*) $foreign) = 0 AND cardinality(:ids) BETWEEN 1 AND 100",
