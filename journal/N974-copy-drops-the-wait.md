@@ -8,4 +8,4 @@
 
 **Fix.** The staged copy inherits that wait.
 
-**Test.** None in CI. The finder's script was run again.
+**Test.** `apply_a_dropped_column_to_no_earlier_version_of_a_staged_copy`.

@@ -506,6 +506,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
 | N971 | fixed | [one hidden name copies its table at every advance of another slot](N971-lagging-slot-repeats-copies.md) |
+| N972 | fixed | [a transient lock on a replaced table fails a deploy](N972-lock-fails-a-deploy.md) |
+| N973 | fixed | [an overload that fails one query's analysis stops all queries](N973-analysis-error-stops-all-queries.md) |
 | N974 | fixed | [a deploy's copy drops the wait for the catalog](N974-copy-drops-the-wait.md) |
 | N980 | fixed | [`check` refused "a member of every project, or an administrator"](N980-sound-alternatives-are-refused.md) |
 | N981 | fixed | [the failure test of a nested subquery read all inner rows for each outer row](N981-failure-test-scans-the-inner-table.md) |

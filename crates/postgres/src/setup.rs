@@ -17,6 +17,8 @@ const SERVER_VERSION_MIN: i32 = 150_000;
 /// that DDL.
 const LOCK_TIMEOUT_MS: u32 = 200;
 pub(crate) const LOCK_NOT_AVAILABLE: &str = "55P03";
+/// The start of the error of a publication change that may succeed when it is repeated.
+pub(crate) const LOCKED_TABLE_MESSAGE: &str = "another session has locked a table";
 const DUPLICATE_OBJECT: &str = "42710";
 const NAME_BYTES_MAX: usize = 63;
 
@@ -184,7 +186,7 @@ async fn extend_publication(
             return SourceError::CatalogChanged;
         }
         if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) {
-            return SourceError::Setup(format!("another session has locked a table, so this must be retried: {sql};"));
+            return SourceError::Setup(format!("{LOCKED_TABLE_MESSAGE}, so this must be retried: {sql};"));
         }
         SourceError::Setup(format!(
             "cannot publish the tables: {error}\n\

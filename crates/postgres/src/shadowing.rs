@@ -199,6 +199,10 @@ fn describe_problem(result: Result<Vec<String>>) -> Result<Option<String>> {
             ))),
             // PostgreSQL has no result that could differ, as when a column is only declared as text.
             Some(state) if state.starts_with("42") => Ok(None),
+            // The classes "feature not supported" and "data exception", which recur for this query alone.
+            Some(state) if state.starts_with("0A") || state.starts_with("22") => {
+                Ok(Some(format!("PostgreSQL cannot analyze it, perhaps because of a user-defined overload: {error}")))
+            }
             _ => Err(error),
         },
     }

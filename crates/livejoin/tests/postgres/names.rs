@@ -168,3 +168,14 @@ fn resolve_types_if_the_role_quotes_all_identifiers() {
     script.check_followed("INSERT INTO notes VALUES (1, 1, 'first', '2024-02-03')");
     script.check_results();
 }
+
+#[test]
+fn refuse_the_query_whose_analysis_an_overload_makes_fail() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar);
+        CREATE FUNCTION is_greater(varchar, varchar) RETURNS boolean RETURN true;
+        CREATE OPERATOR > (function = is_greater, leftarg = varchar, rightarg = varchar)",
+    );
+    let query_sql = "SELECT id FROM items WHERE (name, id) > (:name::varchar, :id)";
+    check_refusal(query_sql, &database.server.get_url(), "query \"result\": PostgreSQL cannot analyze it");
+}

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use rustix::process::Signal;
@@ -14,7 +15,7 @@ use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_
 use crate::script::Script;
 use crate::setup::check_refusal;
 use crate::snapshot_races::OpenTransaction;
-use crate::url_target::start_forwarder;
+use crate::url_target::{start_forwarder, start_rewriting_forwarder};
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);
     CREATE TABLE notes (id bigint PRIMARY KEY, name varchar);";
@@ -521,4 +522,57 @@ fn delay_no_query_at_a_catalog_read_after_a_deploy_that_reads_a_further_column()
     database.execute("ALTER TABLE items ADD note text; INSERT INTO items VALUES (1, 1, 7)");
     Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["7".to_owned()]]);
     assert!(!cluster.read_file("up.log").contains("the definition of a column may have changed"));
+}
+
+#[test]
+fn finish_a_deploy_once_a_replaced_table_is_unlocked() {
+    let database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM notes", SMALL_CLUSTER);
+    let source = cluster.wait_for_source("streaming");
+    cluster.pause_node(&source);
+    database.execute("DROP TABLE notes; CREATE TABLE notes (id bigint PRIMARY KEY)");
+    let holder = OpenTransaction::start(&database, "LOCK notes IN SHARE UPDATE EXCLUSIVE MODE");
+    send_signal(&source, Signal::CONT);
+    cluster.wait_for_log_message("has locked a table");
+    write_query(&cluster.get_path(""), "SELECT id + 1 AS next FROM notes");
+    let mut process = create_command(&cluster.get_path("")).args(["deploy", "--app=."]).spawn().unwrap();
+    let count_failures = || cluster.read_file("up.log").matches("has locked a table").count();
+    let initial_count = count_failures();
+    cluster.wait_until("two further attempts have failed", || count_failures() >= initial_count + 2);
+    holder.commit();
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
+fn apply_a_dropped_column_to_no_earlier_version_of_a_staged_copy() {
+    const ALIAS_QUERY: &str = "SELECT a, d FROM items i (a, b, c, d)";
+    static HOLDS_STREAM: AtomicBool = AtomicBool::new(false);
+    let hold_stream = |bytes: &mut [u8]| {
+        while matches!(bytes, [b'd', _, _, _, _, b'w' | b'k', ..]) && HOLDS_STREAM.load(Ordering::SeqCst) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    };
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, unread bigint, price bigint, amount bigint, note text);
+        INSERT INTO items VALUES (1, 1, 0, 10, 20)",
+    );
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), hold_stream);
+    let queries_sql = format!("{ALIAS_QUERY};\n-- name: amounts\nSELECT price, amount FROM items");
+    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), &queries_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, ALIAS_QUERY);
+    HOLDS_STREAM.store(true, Ordering::SeqCst);
+    write_query(&script.cluster.get_path(""), &format!("{queries_sql};\n-- name: notes\nSELECT note FROM items"));
+    let mut process = create_command(&script.cluster.get_path("")).args(["deploy", "--app=."]).spawn().unwrap();
+    script.cluster.wait_for_log_message("copying a table");
+    // Each of these fills a batch of the stream.
+    for _ in 0..20 {
+        script.commit_transaction(
+            "UPDATE items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script.commit_transaction("ALTER TABLE items DROP unread");
+    HOLDS_STREAM.store(false, Ordering::SeqCst);
+    assert!(process.wait().unwrap().success());
+    script.wait_until_settled(lsn);
+    script.check_results();
 }

@@ -11,6 +11,7 @@ use super::deployment::{DeployId, Sources};
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
+use crate::setup::LOCKED_TABLE_MESSAGE;
 use crate::tables::{CopiedRow, CopySnapshot, Mappings};
 
 /// The session pauses a copy while the log lacks this many of its rows.
@@ -117,8 +118,10 @@ impl Ingest<'_> {
     /// Reports that the table of `mapping` cannot be copied until an operator acts. That fails a deploy which needs it.
     pub fn report_copy_failure(&mut self, mapping: &TableMapping, error: String) {
         let tables = &mut self.active.get_stream_mut().tables;
-        let is_needed = tables.is_needed_by_target(mapping);
-        if !is_needed || tables.is_awaited(&mapping.table.name) {
+        let is_awaited = tables.is_awaited(&mapping.table.name);
+        // The deployed queries keep waiting for a lock, and so does the deploy.
+        let is_needed = tables.is_needed_by_target(mapping) && !(is_awaited && error.starts_with(LOCKED_TABLE_MESSAGE));
+        if !is_needed || is_awaited {
             tables.set_copy_error(mapping, error.clone());
         }
         if is_needed {
