@@ -452,6 +452,11 @@ fn accept_a_guard_that_skips_only_the_elements_which_a_claim_excludes_from_the_q
         -- name: result\n-- allow: guard
         SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :team_id";
     compile_files(SCHEMA, queries, None).unwrap();
+    let queries = "-- name: guard
+        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL);
+        -- name: result\n-- allow: guard
+        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id BETWEEN :jwt_team AND :jwt_team";
+    compile_files(SCHEMA, queries, None).unwrap();
 }
 
 #[test]
