@@ -38,3 +38,15 @@ difference is not that of the fixes alone.
 | Delivery p99, ms | 7.4, 5.7, 5.3 | 6.6, 6.4, 6.9 |
 | Arrival to delivery p99, ms | 19.1, 14.9, 14.4 | 19.5, 16.6, 17.3 |
 | First result p99, ms | 7.7, 4.8, 4.9 | 10.1, 7.4, 5.2 |
+
+`53aef81` has all but the last few fixes. Every run verified 1.5M to 1.6M results, and none was wrong.
+
+| | `76a3214` | `53aef81` |
+| --- | --- | --- |
+| Cores of log, engines and gateways | 1.36, 1.22, 1.04 | 1.36, 1.09, 1.15 |
+| Peak memory of the engines, GiB | 1.39, 1.38, 1.39 | 2.12, 2.10, 2.15 |
+| Delivery p50, ms | 0.45, 0.54, 0.37 | 0.76, 0.55, 0.61 |
+| Delivery p99, ms | 6.9, 6.5, 6.1 | 6.8, 5.7, 6.5 |
+| Acknowledgement p99, ms | 10.3, 8.0, 7.1 | 9.4, 7.0, 7.7 |
+| Arrival to delivery p99, ms | 20.7, 15.8, 14.6 | 19.2, 17.3, 18.2 |
+| First result p99, ms | 9.4, 5.1, 4.3 | 10.4, 6.8, 6.2 |
