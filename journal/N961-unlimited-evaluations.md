@@ -6,11 +6,11 @@
 
 **Cause.** Every resume within the history started its evaluation at once, and each has the operator state of a whole view. `76a3214` evaluated one at a time.
 
-**Fix.** At most 32 evaluations run at a time, and 4 from 65% of the budget. A tenant gets half of those. The other resumes wait like any blocked fetch.
+**Fix.** At most 32 evaluations run at a time, and 4 from 65% of the budget. Half of those are [reserved for tenants that have none](N1000-two-tenants-take-all-evaluations.md). The other resumes wait like any blocked fetch.
 
 **Test.** `limit_the_concurrent_evaluations_of_all_tenants_and_of_each` in `crates/engine`. On real processes all 150 tabs resume, and the engines peak at 413 MiB.
 
-**Cost.** Two tenants with many long evaluations delay the resumes of others. From 65% of the budget, a takeover finishes its resumes more slowly.
+**Cost.** Many tenants with long evaluations delay the resumes of others. From 65% of the budget, a takeover finishes its resumes more slowly.
 
 **Still open.** The limit counts evaluations, not bytes, so 32 of very large views can exceed the budget.
 Expected failure: `start_one_evaluation_at_a_time_without_knowing_its_size` in `crates/engine`.

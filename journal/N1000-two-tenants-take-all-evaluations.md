@@ -1,0 +1,16 @@
+# N1000: two tenants took all evaluations, and the resumes of others waited
+
+**Found by** an independent model that tested the fix of [N961](N961-unlimited-evaluations.md), which caused it.
+
+**Symptom.** Two tenants each resumed 40 tabs of an aggregate over 200,000 rows. A third tenant's resume of 10 rows took 11 s instead of 0.05 s.
+
+**Cause.** A tenant got half of the 32 concurrent evaluations. They run in turns, so none ended much before all did.
+
+**Fix.** The second half is reserved for tenants that have no evaluation. A smaller share per tenant was rejected, because it lowers the rate of one large tenant's resumes.
+
+**Test.** `reserve_evaluations_for_tenants_without_one` in `crates/engine`.
+
+**Cost.** None.
+
+**Still open.** Long evaluations of 17 tenants, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
+Expected failure: `start_an_evaluation_beside_those_of_many_tenants`.
