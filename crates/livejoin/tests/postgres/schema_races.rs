@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::{query_result_version, sync_to_version};
+use crate::recorder::{query_result_version, sync_to_version, wait_for_result_position};
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 
@@ -421,7 +421,7 @@ fn copy_after_a_temporary_inheritance_child_while_no_source_runs() {
             database.server.stop(stop_mode);
             database.server.resume();
         });
-        sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
         assert_eq!(cluster.count_copies(), copy_count + 1, "{vacuum_sql}");
     }
 }
