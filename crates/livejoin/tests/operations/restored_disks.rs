@@ -98,8 +98,8 @@ fn reuse_no_version_of_a_lost_rewind() {
     });
 }
 
-/// The engine starts after the commit, so no reader has requested the fork before it. The gateway answers 503 while it counts
-/// as cut off.
+/// The engine starts after the first query, so no reader has requested the fork before it. The gateway answers 503 until an
+/// engine follows the log.
 #[test]
 fn confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended() {
     run_test(async {
@@ -115,6 +115,7 @@ fn confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended() {
         cluster.start_nodes(&NODES[..4]).await;
         get_version(&cluster).await;
         let version = commit_note(&cluster, 3).await;
+        assert_eq!(query_at_version(&cluster, version).await, 503);
         cluster.spawn_node("engine-0");
         let is_confirmed = async || {
             let status = query_at_version(&cluster, version).await;

@@ -201,12 +201,18 @@ fn commit_after_each_step_of_a_rolling_restart_with_half_full_disks() {
     // Below the retention, so the leader still remembers its refusal during the scans that the lower capacity starts.
     cluster.run_for(Duration::from_secs(100));
     let mut next_id = HALF_DISK_ROW_COUNT;
-    for index in 0..SERVER_COUNT {
-        // As after an upgrade, so that the server must read the stream.
-        cluster.disks[index].remove_file("stream-statistics").unwrap();
+    let list_restarts = |has_statistics| (0..SERVER_COUNT).map(move |index| (index, has_statistics));
+    for (index, has_statistics) in [false, true].into_iter().flat_map(list_restarts) {
+        if !has_statistics {
+            // As after an upgrade, so that the server must read the stream.
+            cluster.disks[index].remove_file("stream-statistics").unwrap();
+        }
         cluster.restart_server(index);
         (0..50).for_each(|_| cluster.run_step(SCAN_JOB_DURATION));
-        assert!(!cluster.is_server_ready(index), "server {index} is ready before it has measured the stream");
+        assert!(
+            has_statistics || !cluster.is_server_ready(index),
+            "server {index} is ready before it has measured the stream"
+        );
         for should_await_readiness in [false, true] {
             cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| {
                 !should_await_readiness || cluster.is_server_ready(index)
