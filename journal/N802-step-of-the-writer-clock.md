@@ -13,7 +13,8 @@ applied until attestations had arrived for 60 s.
 **Cost.** After such an interval, a backlog that is relayed for 1 s at less than 1.1 times the writer's rate passes for a step, as after the gateway's own pause.
 
 **Not fixed.** After a step of 2 to 5 s, results are `stale` for 60 s, although guards work. The attestations arrive exactly as after the start of a
-constant delay on the links, which must be reported. A round trip to the writer was not tried.
+constant delay on the links, which must be reported. A round trip to the writer was not tried. A longer step that stops the log server's clock too
+is [N990](N990-suspended-writer-and-log.md).
 
 **Tests.** `forget_a_step_of_the_writer_clock`, `report_a_constant_delay_for_the_clock_window` and the expected failure
 `forget_a_short_step_of_the_writer_clock` in `crates/gateway`.

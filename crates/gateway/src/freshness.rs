@@ -356,4 +356,13 @@ mod tests {
             "N802: a short step of the writer's clock counts as delay"
         );
     }
+
+    #[test]
+    #[should_panic(expected = "N990: a common step of the writer's and the log's clocks counts as delay")]
+    fn forget_a_common_step_of_the_writer_and_log_clocks() {
+        let after_step = (1..=20).map(|index| (1, index * 500, [index * 500, 35_000 + index * 500]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(after_step).collect();
+        let lags_ms = compute_relayed_lags_ms(&arrivals, 0);
+        assert_eq!(lags_ms[20], 0, "N990: a common step of the writer's and the log's clocks counts as delay");
+    }
 }

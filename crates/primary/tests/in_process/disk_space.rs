@@ -129,7 +129,7 @@ fn continue_after_overwrites_that_are_faster_than_the_measurement_of_the_rows() 
 }
 
 #[test]
-#[should_panic(expected = "N103: commits do not continue if a stream leaves no space for its merge")]
+#[should_panic(expected = "N103, N265: commits do not continue if a stream leaves no space for its merge")]
 fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
     const ROW_COUNT: u64 = 62;
     let mut cluster = Cluster::start(2);
@@ -149,7 +149,7 @@ fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
         let outcome = commit_with_retry(&[create_update(0, json!({"priority": priority}))]);
         assert!(
             outcome.is_ok(),
-            "N103: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
+            "N103, N265: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
         );
     }
 }
