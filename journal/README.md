@@ -498,6 +498,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N990 | **open** | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
+| N991 | **open** | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |

@@ -336,6 +336,15 @@ mod tests {
         );
     }
 
+    #[test]
+    #[should_panic(expected = "N991: a silence of the writer hides the delay on an engine's link")]
+    fn report_the_delay_on_an_engine_link_after_a_silence_of_the_writer() {
+        let delayed = (11..=30).map(|index| (1, index * 500, [index * 500, 5000 + index * 500]));
+        let arrivals: Vec<_> = [(1, 0, [0, 0])].into_iter().chain(delayed).collect();
+        let lags_ms = compute_relayed_lags_ms(&arrivals, 0);
+        assert_eq!(lags_ms[20], 5000, "N991: a silence of the writer hides the delay on an engine's link");
+    }
+
     /// Returns the lags during 61 s in which attestations arrive twice per second, 3 s later than the first one predicts.
     fn compute_lags_after_short_step_ms() -> Vec<u128> {
         let after_step = (1..=121).map(|index| (1, index * 500, 0, 3000 + index * 500));
