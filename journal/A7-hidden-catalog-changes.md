@@ -34,3 +34,4 @@ If the horizon stops between the bound and the deleting transaction, or other DD
 
 **Remaining.** Distrusting the count at every advance of the horizon [copied the table without end](N971-lagging-slot-repeats-copies.md) beside a lagging slot. So after one further copy, the count
 is trusted again while that slot lags. `distrust_a_count_after_a_lagging_slot_has_passed_the_deleting_transaction` in `crates/postgres` is expected to fail.
+The test of a vacuumed entry now advances the slot three times instead of two, so that it stays outside that interval.

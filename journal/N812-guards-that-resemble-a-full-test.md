@@ -23,6 +23,10 @@ Comparing the claims of two aggregates was considered and rejected: it refuses a
 that compares `max` or the row of a `LIMIT 1` is accepted, also as the first condition of a `CASE`. So is `bool_and` over the client's own rows if the query has a claim
 that excludes no row. The expected failures are `refuse_an_alternative_that_compares_the_value_of_one_row` and `refuse_a_test_of_own_rows_if_the_query_only_selects_a_claim`.
 
+Three further forms are accepted, as by `76a3214`, although `fada124` refused them: any other unrecognized first condition of a `CASE`, the alternative
+`array_remove(:ids, :jwt_id) <> :ids`, and a test of one element beside `(:ids || 0) <@ ARRAY(...)` over rows that no claim restricts. Their expected failure is
+`refuse_an_array_expression_that_one_element_satisfies`.
+
 **Tests.** `refuse_guards_that_only_resemble_a_test_of_every_element` and `accept_guards_that_test_every_element_of_an_array` in `crates/sql`.
 
 **Cost.** A sound guard that inspects only the first row of a deliberate order needs `with :ids`. Whether a test of every element is the intended one
