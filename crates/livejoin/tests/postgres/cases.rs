@@ -186,7 +186,10 @@ fn copy_after_a_restart_only_if_stored_rows_are_insufficient() {
         (ITEMS_QUERY, "ALTER TABLE items ALTER amount TYPE integer USING amount + 1", 3),
     ] {
         cluster.restart(query_sql, || database.execute(sql));
+        // The source is ready once it has deployed `query_sql`.
+        cluster.wait_for_readiness();
         sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        cluster.wait_until("the expected copy has started", || cluster.count_copies() >= expected_copy_count);
         assert_eq!(cluster.count_copies(), expected_copy_count, "{sql}");
         let mut script = Script::attach(database, cluster, query_sql);
         script.check_followed("UPDATE items SET amount = id, id = id + 10");
