@@ -403,6 +403,36 @@ fn report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_close
 }
 
 #[test]
+fn report_a_lost_commit_as_rewound_if_the_wal_passes_the_head_while_the_source_connects() {
+    type Callback = Box<dyn FnOnce() + Send>;
+    static WRITE_WAL: Mutex<Option<Callback>> = Mutex::new(None);
+    // The probe of physical replication follows the session's first `IDENTIFY_SYSTEM`.
+    let rewrite_bytes = |bytes: &mut [u8]| {
+        if bytes.windows(8).any(|word| word == b"PHYSICAL") {
+            WRITE_WAL.lock().unwrap().take().into_iter().for_each(|write_wal| write_wal());
+        }
+    };
+    let mut database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    commit_local_anchor(&database);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
+    let copy = create_disk_snapshot(&database);
+    database.execute("INSERT INTO notes SELECT generate_series(1, 2000)");
+    let lost_parameters = query_status_parameters(&mut database.server.connect());
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, copy);
+        let mut client = database.server.connect();
+        let sql = "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 20)); INSERT INTO items VALUES (2, 1)";
+        *WRITE_WAL.lock().unwrap() = Some(Box::new(move || client.batch_execute(sql).unwrap()));
+    });
+    cluster.wait_until("the source has probed physical replication", || WRITE_WAL.lock().unwrap().is_none());
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[1], [2], [3]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+}
+
+#[test]
 fn report_a_lost_commit_as_rewound_after_a_commit_whose_origin_is_ahead() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);

@@ -84,6 +84,9 @@ struct Retry {
     is_wal_readable: Option<bool>,
     /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
     is_proof_postponed: bool,
+    /// The end of the WAL when the session connected. Continuity is checked against it alone, since the WAL of a restored
+    /// server can pass the log's head between two checks, and then neither would look for a loss.
+    initial_flush_lsn: u64,
     shadowing: ShadowingCheck,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
@@ -161,6 +164,7 @@ async fn open_replication(
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
+    retry.initial_flush_lsn = flush_lsn;
     // Before the timeouts of physical replication, which a handover would only repeat.
     enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
@@ -234,7 +238,13 @@ async fn replicate_tables(
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
     let switch_lsn = wal_proof.switch_lsn;
-    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: Some(&compiled.current) };
+    let upstream = continuity::Upstream {
+        server,
+        flush_lsn: retry.initial_flush_lsn,
+        slot_lsn,
+        switch_lsn,
+        mapping: Some(&compiled.current),
+    };
     let proof = continuity::check_continuity(&upstream, followed_server, resume_point);
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
     let (compiled, guard, proof) = match proof {
