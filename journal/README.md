@@ -500,6 +500,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N990 | **open** | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
 | N991 | **open** | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
+| N993 | **open** | [after a pause, an old update can precede `stale`](N993-old-update-precedes-stale.md) |
+| N992 | **open** | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
+| N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
+| N1010 | **open** | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |
+| N1011 | **open** | [an origin's time causes a reload at the upgrade](N1011-origin-time-reloads-at-the-upgrade.md) |
+| N1012 | **open** | [`check` accepts further weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |
+| N1013 | **open** | [a value that is compared with a cast of a domain array is rounded](N1013-cast-of-a-domain-array.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |

@@ -50,3 +50,14 @@ fn round_a_value_that_is_compared_with_an_expression_of_a_domain_array() {
     let outcome = std::panic::catch_unwind(|| check_conditions(&TestPostgres::start(), &conditions));
     assert!(outcome.is_ok(), "N915: a value that is compared with an expression of a domain array is not rounded");
 }
+
+#[test]
+#[should_panic(expected = "N1013: a value that is compared with a cast of a domain array is rounded")]
+fn round_no_value_that_is_compared_with_a_cast_to_the_base_type() {
+    let build_condition = |value| {
+        format!("id IN (SELECT id FROM (SELECT id, prices::numeric(4, 1)[] AS a FROM items) s WHERE a = '{{{value}}}')")
+    };
+    check_conditions(&TestPostgres::start(), &[&build_condition("1.3")]);
+    let outcome = std::panic::catch_unwind(|| check_conditions(&TestPostgres::start(), &[&build_condition("1.25")]));
+    assert!(outcome.is_ok(), "N1013: a value that is compared with a cast of a domain array is rounded");
+}

@@ -858,6 +858,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N1001: a resume waits for the evaluations of its tenant")]
+    fn start_an_evaluation_beside_those_of_the_same_tenant() {
+        let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
+        fetches.evaluating.extend((0..16).map(|request_id| PendingFetch::create_resume(&mut gateways, request_id)));
+        let can_start = fetches.can_start_evaluation(&fetches.evaluating[0].tenant, MemoryPressure::Normal);
+        assert!(can_start, "N1001: a resume waits for the evaluations of its tenant");
+    }
+
+    #[test]
     #[should_panic(expected = "N961: the limit of evaluations ignores their operator state")]
     fn start_one_evaluation_at_a_time_without_knowing_its_size() {
         let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));

@@ -426,3 +426,41 @@ fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() 
     simulation.verify_convergence();
     assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
 }
+
+/// The engine loads its inputs after a commit to `users`, which `has_rewind` then discards. Returns how many bases it adopts
+/// at its next start.
+fn count_adopted_bases_after_user_commit(has_rewind: bool) -> u64 {
+    let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    commit_operations(
+        &mut simulation,
+        vec![Operation::create_insert(Table::Users, -1, &[(Column::TeamId, 7), (Column::Name, 1)])],
+    );
+    simulation.run_for(SECOND);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    simulation.cluster.crash_process(node, false);
+    simulation.cluster.hosts[node].disk = Default::default();
+    heal_faults(&mut simulation);
+    simulation.run_for(10 * SECOND);
+    if has_rewind {
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    }
+    simulation.run_for(10 * SECOND);
+    let previous_count = simulation.cluster.engine_metrics.adopted_bases.get();
+    simulation.cluster.crash_process(node, false);
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    simulation.cluster.engine_metrics.adopted_bases.get() - previous_count
+}
+
+#[test]
+#[should_panic(expected = "N992: a restart ignores a base whose version is discarded")]
+fn adopt_a_base_whose_version_is_discarded_without_any_of_its_changes() {
+    let [expected_count, base_count] = [false, true].map(count_adopted_bases_after_user_commit);
+    assert!(expected_count > 0);
+    // The rewind discards a row of `users` only.
+    assert!(
+        base_count + 1 >= expected_count,
+        "N992: a restart ignores a base whose version is discarded: {base_count} of {expected_count}"
+    );
+}

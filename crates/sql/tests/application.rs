@@ -381,18 +381,22 @@ fn refuse_an_alternative_that_compares_the_value_of_one_row() {
 }
 
 #[test]
-#[should_panic(expected = "N812: 3 guards with an expression of the array that one element satisfies are accepted")]
+#[should_panic(
+    expected = "N812, N1012: 4 guards with an expression of the array that one element satisfies are accepted"
+)]
 fn refuse_an_array_expression_that_one_element_satisfies() {
     let guards = [
         "SELECT 1 WHERE array_remove(:ids::bigint[], :jwt_id) <> :ids OR :ids <@ :jwt_ids::bigint[]",
         "SELECT 1 WHERE CASE WHEN array_remove(:ids::bigint[], :jwt_id) <> :ids THEN true
+        ELSE :ids <@ :jwt_ids::bigint[] END",
+        "SELECT 1 WHERE CASE WHEN array_position(:ids::bigint[], :jwt_id) IS NOT NULL THEN true
         ELSE :ids <@ :jwt_ids::bigint[] END",
         "SELECT 1 $own AND (:ids::bigint[] || 0::bigint) <@ ARRAY(SELECT id FROM issues)",
     ];
     let guard_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
     assert!(
         guard_count == 0,
-        "N812: {guard_count} guards with an expression of the array that one element satisfies are accepted"
+        "N812, N1012: {guard_count} guards with an expression of the array that one element satisfies are accepted"
     );
 }
 

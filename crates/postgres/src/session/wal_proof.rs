@@ -427,6 +427,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N1011: the old time of an origin counts as a restart")]
+    fn check_no_wal_above_an_anchor_with_an_old_origin_time() {
+        // The current run has written the anchor, with the earlier time of its origin.
+        let anchor = Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 };
+        let needs_check = needs_check_above_anchor(anchor, 200, false, anchor.get_unix_time_us() + 1_000_000);
+        assert!(!needs_check, "N1011: the old time of an origin counts as a restart");
+    }
+
+    #[test]
     fn recognize_a_prepared_commit_by_its_time() {
         for (time_us, expected_lsn) in [(99, 120), (98, 0)] {
             let mut scan =

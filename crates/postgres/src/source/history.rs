@@ -433,6 +433,21 @@ mod tests {
         assert_eq!((samples.len(), samples[0].commit.end_lsn), (SAMPLED_COMMIT_COUNT_MAX, 100));
     }
 
+    #[test]
+    #[should_panic(expected = "N1010: reconnects evict the first sample of a run")]
+    fn keep_the_first_sample_of_a_run_after_many_sessions() {
+        let mut history = History::default();
+        history.set_run(Some(1), 0);
+        history.sample_commit(create_commit(100, 10), false, 0);
+        history.set_run(Some(2), 150);
+        assert!(history.sample_commit(create_commit(300, 20), false, 200));
+        for run_lsn in (1..100).map(|index| index * 1000) {
+            history.sample_commit(create_commit(run_lsn + 100, 30), false, run_lsn);
+        }
+        let has_sample = history.sampled_commits.iter().any(|sample| sample.commit.end_lsn == 300);
+        assert!(has_sample, "N1010: reconnects evict the first sample of a run");
+    }
+
     /// The log moves from run 1 to its copy at LSN 500, and back. Returns the surviving position.
     fn return_from_a_copy() -> Option<u64> {
         let mut history = History::default();
