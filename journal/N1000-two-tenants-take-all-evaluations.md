@@ -6,11 +6,11 @@
 
 **Cause.** A tenant got half of the 32 concurrent evaluations. They run in turns, so none ended much before all did.
 
-**Fix.** The second half is reserved for tenants that have no evaluation. A smaller share per tenant was rejected, because it lowers the rate of one large tenant's resumes.
+**Fix.** A tenant gets half of those that the other tenants leave. The first fix caused [N1003](N1003-serial-resumes-beside-a-large-tenant.md). A smaller share per tenant was rejected, because it lowers the rate of one large tenant's resumes.
 
-**Test.** `reserve_evaluations_for_tenants_without_one` in `crates/engine`.
+**Test.** `leave_evaluations_to_further_tenants` in `crates/engine`.
 
 **Cost.** None.
 
-**Still open.** Long evaluations of 17 tenants, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
+**Still open.** Long evaluations of six tenants that start one after another, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
 Expected failure: `start_an_evaluation_beside_those_of_many_tenants`.

@@ -6,7 +6,7 @@
 
 **Cause.** Every resume within the history started its evaluation at once, and each has the operator state of a whole view. `76a3214` evaluated one at a time.
 
-**Fix.** At most 32 evaluations run at a time, and 4 from 65% of the budget. Half of those are [reserved for tenants that have none](N1000-two-tenants-take-all-evaluations.md). The other resumes wait like any blocked fetch.
+**Fix.** At most 32 evaluations run at a time, and 4 from 65% of the budget. A tenant gets [half of what the others leave](N1000-two-tenants-take-all-evaluations.md). The other resumes wait like any blocked fetch.
 
 **Test.** `limit_the_concurrent_evaluations_of_all_tenants_and_of_each` in `crates/engine`. On real processes all 150 tabs resume, and the engines peak at 413 MiB.
 

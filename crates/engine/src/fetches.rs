@@ -40,7 +40,7 @@ const IN_PROGRESS_COUNT_MAX: usize = 128;
 const IN_PROGRESS_DURATION_MAX: Duration = Duration::from_millis(250);
 const TENANT_IN_PROGRESS_COUNT_MAX: usize = 16;
 /// The past results that the dataflow computes at a time. Each has the operator state of a whole view.
-/// Half of them are reserved for tenants that have none.
+/// A tenant gets half of those that the other tenants leave.
 const EVALUATION_COUNT_MAX: usize = ADMITTED_COUNT_MAX;
 const LOW_MEMORY_EVALUATION_COUNT_MAX: usize = 4;
 /// A blocked fetch is tried after every input while it is in progress or younger than this, and then at this interval.
@@ -332,8 +332,8 @@ impl Fetches {
     fn can_start_evaluation(&self, tenant: &Tenant, memory_pressure: MemoryPressure) -> bool {
         let is_memory_low = memory_pressure != MemoryPressure::Normal;
         let count_max = if is_memory_low { LOW_MEMORY_EVALUATION_COUNT_MAX } else { EVALUATION_COUNT_MAX };
-        let has_evaluation = self.evaluating.iter().any(|fetch| fetch.tenant == *tenant);
-        self.evaluating.len() < if has_evaluation { count_max / 2 } else { count_max }
+        let tenant_count = self.evaluating.iter().filter(|fetch| fetch.tenant == *tenant).count();
+        tenant_count < count_max.saturating_sub(self.evaluating.len())
     }
 
     /// Adds those of `fetches` that have a view to `admitted`, and blocks the others. Returns how many have started.
@@ -831,29 +831,30 @@ mod tests {
         assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::High)), [4, 2]);
     }
 
-    /// Returns whether a further tenant can start an evaluation after `tenant_count` others have started all that they can.
-    fn can_start_after_other_tenants(tenant_count: u64, memory_pressure: MemoryPressure) -> bool {
+    /// Returns how many evaluations a further tenant starts after `tenant_count` others have started all that they can.
+    fn count_evaluations_after_other_tenants(tenant_count: u64, memory_pressure: MemoryPressure) -> usize {
         let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
-        for request_id in 0..tenant_count * 40 {
+        for request_id in 0..(tenant_count + 1) * 40 {
             let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
             fetch.tenant = (request_id / 40).to_string().into();
             if fetches.can_start_evaluation(&fetch.tenant, memory_pressure) {
                 fetches.evaluating.push(fetch);
             }
         }
-        fetches.can_start_evaluation(&"further".to_owned().into(), memory_pressure)
+        fetches.evaluating.iter().filter(|fetch| *fetch.tenant == tenant_count.to_string()).count()
     }
 
     #[test]
-    fn reserve_evaluations_for_tenants_without_one() {
-        assert!(can_start_after_other_tenants(16, MemoryPressure::Normal));
-        assert!(can_start_after_other_tenants(2, MemoryPressure::High));
+    fn leave_evaluations_to_further_tenants() {
+        let counts = [1, 2, 3, 4, 5].map(|count| count_evaluations_after_other_tenants(count, MemoryPressure::Normal));
+        assert_eq!(counts, [8, 4, 2, 1, 1]);
+        assert_eq!(count_evaluations_after_other_tenants(2, MemoryPressure::High), 1);
     }
 
     #[test]
     #[should_panic(expected = "N1000: a resume waits for the evaluations of many other tenants")]
     fn start_an_evaluation_beside_those_of_many_tenants() {
-        let can_start = can_start_after_other_tenants(17, MemoryPressure::Normal);
+        let can_start = count_evaluations_after_other_tenants(6, MemoryPressure::Normal) > 0;
         assert!(can_start, "N1000: a resume waits for the evaluations of many other tenants");
     }
 
