@@ -502,6 +502,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N990 | **open** | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
 | N991 | **open** | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
 | N993 | **open** | [after a pause, an old update can precede `stale`](N993-old-update-precedes-stale.md) |
+| N1002 | **open** | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
 | N992 | **open** | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
 | N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
 | N1010 | **open** | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |

@@ -326,3 +326,23 @@ fn retry_the_build_of_a_deployed_index_without_pausing_other_writes() {
     driver.run_for(61 * SECOND);
     assert_eq!(count_builds_during_reads(&mut driver, &queries), 0);
 }
+
+#[test]
+#[should_panic(expected = "N1002: an index without disk space blocks the build for a smaller input")]
+fn build_the_index_of_a_small_input_beside_one_without_disk_space() {
+    let (mut driver, queries) = (Driver::new(StoreConfig::default()), [BY_LIST, BY_RANK]);
+    let mut inputs = crate::driver::list_inputs();
+    inputs.sort();
+    for (input, row_count) in [(inputs[0], 20_000), (inputs[1], 100)] {
+        driver.input = input;
+        driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..row_count, "a"));
+    }
+    driver.run_for(2 * SECOND);
+    driver.disk.set_capacity(Some(2 * driver.disk.get_used_bytes()));
+    for input in [inputs[0], inputs[1]] {
+        driver.store.set_layout(input, &create_layout(&queries)).unwrap();
+    }
+    driver.run_for(200 * SECOND);
+    let build_count = count_builds_during_reads(&mut driver, &queries);
+    assert_eq!(build_count, 0, "N1002: an index without disk space blocks the build for a smaller input");
+}
