@@ -863,6 +863,7 @@ mod tests {
     fn start_an_evaluation_beside_those_of_the_same_tenant() {
         let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
         fetches.evaluating.extend((0..16).map(|request_id| PendingFetch::create_resume(&mut gateways, request_id)));
+        fetches.evaluating.iter_mut().for_each(|fetch| fetch.tenant = "tenant".to_owned().into());
         let can_start = fetches.can_start_evaluation(&fetches.evaluating[0].tenant, MemoryPressure::Normal);
         assert!(can_start, "N1001: a resume waits for the evaluations of its tenant");
     }
@@ -872,6 +873,7 @@ mod tests {
     fn start_one_evaluation_at_a_time_without_knowing_its_size() {
         let (mut fetches, mut gateways) = (Fetches::default(), Gateways::new(1));
         fetches.evaluating.push(PendingFetch::create_resume(&mut gateways, 0));
+        fetches.evaluating.iter_mut().for_each(|fetch| fetch.tenant = "tenant".to_owned().into());
         let can_start = fetches.can_start_evaluation(&fetches.evaluating[0].tenant, MemoryPressure::Normal);
         assert!(!can_start, "N961: the limit of evaluations ignores their operator state");
     }
