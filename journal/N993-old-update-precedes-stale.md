@@ -7,4 +7,6 @@
 
 **Cause.** By the code, the gateway checks the lag on every second tick. The first tick after a pause can skip that check, and the queued updates are then sent.
 
-**Open.** No fix was tried. The gateway could also check on a tick that follows a pause. It has no expected failure: two variants of the pause did not reproduce it in the simulation.
+**Open.** No fix was tried. The gateway could also check on a tick that follows a pause. Two variants of the pause did not reproduce it in the simulation.
+
+**Test.** The expected failure `report_staleness_before_the_first_update_after_a_pause` in `crates/gateway`.
