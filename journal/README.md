@@ -426,6 +426,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N961 | **partly fixed** | [the resumes of recent tokens aborted both engines](N961-unlimited-evaluations.md) |
 | N1000 | **partly fixed** | [two tenants took all evaluations](N1000-two-tenants-take-all-evaluations.md) |
 | N1003 | fixed | [other tenants resumed one view at a time](N1003-serial-resumes-beside-a-large-tenant.md) |
+| N1020 | **open** | [beside four large tenants, another resumes one view at a time](N1020-serial-resumes-beside-four-tenants.md) |
 | N1014 | fixed | [a restored WAL passed the head between two checks](N1014-wal-passes-the-head-between-two-checks.md) |
 | N950 | fixed | [a restart after a large unpublished commit reloads](N950-streamed-commit-passes-the-anchor.md) |
 | N951 | fixed | [after the crash of a backend, a failover reports surviving commits as rewound](N951-no-sample-after-a-backend-crash.md) |

@@ -852,6 +852,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N1020: a tenant resumes one view at a time")]
+    fn start_several_evaluations_beside_those_of_four_tenants() {
+        let evaluation_count = count_evaluations_after_other_tenants(4, MemoryPressure::Normal);
+        assert!(evaluation_count > 1, "N1020: a tenant resumes one view at a time");
+    }
+
+    #[test]
     #[should_panic(expected = "N1000: a resume waits for the evaluations of many other tenants")]
     fn start_an_evaluation_beside_those_of_many_tenants() {
         let can_start = count_evaluations_after_other_tenants(6, MemoryPressure::Normal) > 0;
