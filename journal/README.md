@@ -630,3 +630,4 @@ Seen once or suspected, and not examined since:
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
 - Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
   gives an error for infinite intervals.
+- In one random history on a heavily overloaded machine, a healthy gateway closed two connections with 1008. The error was not kept, and a second run of that seed did not repeat it.
