@@ -90,6 +90,9 @@ pub struct Column {
     pub is_nullable: bool,
     /// The constant that an insert uses if it omits the column.
     pub default: Option<Value>,
+    /// True for a generated column, or a default such as `now()` that only PostgreSQL can evaluate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_computed_default: bool,
     /// A dropped column keeps its index. New rows hold NULL there, and old rows may still hold a value.
     pub is_dropped: bool,
     /// A name for [`Collations::find_definition`], or `None` for the database's default.
@@ -226,6 +229,7 @@ impl Column {
             data_type,
             is_nullable: true,
             default: None,
+            has_computed_default: false,
             is_dropped: false,
             collation: None,
             foreign_type: None,

@@ -18,6 +18,10 @@ pub enum ApiError {
     InvalidValue { table: String, column: String, cause: EvaluationError },
     #[error("column \"{column}\" of table \"{table}\" must not be NULL")]
     NullValue { table: String, column: String },
+    #[error(
+        "column \"{column}\" of table \"{table}\" needs a value or null, because only PostgreSQL computes its default"
+    )]
+    MissingValue { table: String, column: String },
     #[error("{0}")]
     InvalidApplication(String),
     #[error("expected the header `Authorization: Bearer` with the value of LIVEJOIN_ADMIN_TOKEN")]
@@ -57,7 +61,7 @@ impl ApiError {
             Self::UnknownColumn { .. } => (400, "unknown_column"),
             Self::Unsupported(_) => (400, "unsupported"),
             Self::InvalidValue { .. } => (400, "invalid_value"),
-            Self::NullValue { .. } => (400, "null_value"),
+            Self::NullValue { .. } | Self::MissingValue { .. } => (400, "null_value"),
             Self::InvalidApplication(_) => (400, "invalid_application"),
             Self::Unauthorized => (401, "unauthorized"),
             Self::DuplicateKey { .. } => (409, "duplicate_key"),

@@ -208,6 +208,9 @@ fn parse_value<'a>(
 ) -> Result<Datum<'a>, ApiError> {
     let datum = match json {
         Some(json) => parse_json(json, &column.data_type, arena),
+        None if column.has_computed_default && column.is_nullable => {
+            return Err(ApiError::MissingValue { table: table.name.clone(), column: column.name.clone() });
+        }
         None => Ok(column.default.as_ref().map_or(Datum::Null, Value::as_datum)),
     };
     match datum {

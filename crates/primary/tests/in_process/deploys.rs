@@ -45,6 +45,25 @@ fn add_a_column_and_drop_a_table() {
 }
 
 #[test]
+fn refuse_an_insert_that_omits_a_column_with_a_computed_default() {
+    let mut cluster = Cluster::start(1);
+    let notes_sql = "CREATE DOMAIN code AS text DEFAULT 'none'; CREATE DOMAIN short_code AS code;
+        CREATE TABLE notes (id integer PRIMARY KEY, created_at timestamptz DEFAULT now(), code short_code,
+            doubled integer GENERATED ALWAYS AS (id * 2) STORED, codes code[], other_code code DEFAULT NULL);";
+    cluster.execute_request(create_deploy(&format!("{SCHEMA_SQL}{notes_sql}"), &[])).unwrap();
+    let insert =
+        json!({"op": "insert", "table": "notes", "row": {"id": 1, "created_at": null, "code": "a", "doubled": 2}});
+    for name in ["created_at", "code", "doubled"] {
+        let mut incomplete_insert = insert.clone();
+        incomplete_insert["row"].as_object_mut().unwrap().remove(name);
+        let error = cluster.commit_operations(&[incomplete_insert]).unwrap_err();
+        assert!(error.get_status() == 400 && error.to_string().contains(name), "{error}");
+    }
+    cluster.commit_operations(&[insert]).unwrap();
+    assert_eq!(cluster.read_rows("notes"), json!([[1, null, "a", 2, null, null]]));
+}
+
+#[test]
 fn change_nothing_after_an_invalid_deploy() {
     let mut cluster = Cluster::start(2);
     let error = cluster.execute_request(create_deploy("CREATE TABLE", &[])).unwrap_err();

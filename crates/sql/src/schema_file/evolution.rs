@@ -106,15 +106,21 @@ fn build_table(
 }
 
 fn merge_columns(definition: &TableDefinition, old_table: &Table) -> Result<Vec<Column>> {
-    let drop_column = |column: &Column| Column { is_dropped: true, is_nullable: true, default: None, ..column.clone() };
+    let drop_column = |column: &Column| Column {
+        is_dropped: true,
+        is_nullable: true,
+        default: None,
+        has_computed_default: false,
+        ..column.clone()
+    };
     let mut columns: Vec<Column> = old_table.columns.iter().map(drop_column).collect();
-    for ColumnDefinition { column, location, has_computed_default } in &definition.columns {
+    for ColumnDefinition { column, location, .. } in &definition.columns {
         let name = format!("column \"{}\" of table \"{}\"", column.name, definition.name);
         let Some((index, old_column)) = old_table.find_column(&column.name) else {
             if !column.is_nullable {
                 bail!(*location, "added {name} cannot be NOT NULL, because stored rows have no value for it");
             }
-            if column.default.is_some() || *has_computed_default {
+            if column.default.is_some() || column.has_computed_default {
                 bail!(
                     *location,
                     "added {name} cannot have a default, because stored rows read it as NULL; \

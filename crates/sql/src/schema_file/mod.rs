@@ -45,6 +45,8 @@ pub(crate) struct SchemaFile {
     declared_names: DeclaredNames,
     types_by_key: BTreeMap<String, DataType>,
     user_types: UserTypes,
+    /// The entries of `types_by_key` that are domains with a default.
+    types_with_default: BTreeMap<String, DataType>,
     /// The tables that enable row level security, directly or on a partition, with the statement's location.
     pub row_security_tables: BTreeMap<String, Location>,
     /// The parent of each PostgreSQL partition, through which the partition's rows are read.
@@ -75,8 +77,17 @@ impl SchemaFile {
         }) {
             file.row_security_tables.insert(parent.clone(), file.row_security_tables[name]);
         }
+        let types_with_default = file.index_types_with_default();
+        for definition in file.tables.iter_mut().flat_map(|table| &mut table.columns) {
+            definition.column.has_computed_default |=
+                definition.default_type_name.as_ref().is_some_and(|name| types_with_default.contains_key(name));
+        }
         file.warnings.extend(file.tables.iter().flat_map(unenforced::list_computed_defaults));
         Ok(file)
+    }
+
+    fn index_types_with_default(&self) -> UserTypes {
+        index_user_types(&self.get_names().types, &self.types_with_default)
     }
 
     /// Moves the tables and columns that cannot be stored to `unsupported`.
@@ -172,10 +183,14 @@ impl SchemaFile {
         } else if cursor.consume_keywords("domain") {
             let name = self.declared_names.declare_type(&mut cursor)?;
             cursor.consume_keywords("as");
+            let base_name = { cursor }.read_name_parts().unwrap_or_default().join(".");
+            let has_default = table::find_clause(cursor, "default").is_some()
+                || self.index_types_with_default().contains_key(&base_name);
             // A domain over an unsupported type or collation is reported where a column uses it.
             if let Ok(ColumnType { data_type: base_type, collation }) = read_column_type(&mut cursor, &self.user_types)
                 && collation.is_none_or(|name| Collations::is_c_name(&name))
             {
+                self.types_with_default.extend(has_default.then(|| (name.clone(), base_type.clone())));
                 self.types_by_key.insert(name, base_type);
             }
             self.index_types();

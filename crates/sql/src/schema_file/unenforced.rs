@@ -66,13 +66,12 @@ fn describe_table_object(mut statement: Cursor<'_>, location: Location) -> Optio
     Some(create_warning(location, &format!("{} of table \"{table_name}\"", kind.to_uppercase())))
 }
 
-/// Returns a warning for each nullable column whose value PostgreSQL would compute. An insert that omits a `NOT NULL`
-/// column is refused.
+/// Returns a warning for each nullable column whose value PostgreSQL would compute.
 pub(super) fn list_computed_defaults(table: &TableDefinition) -> impl Iterator<Item = SqlError> {
-    let definitions = table.columns.iter().filter(|it| it.has_computed_default && it.column.is_nullable);
+    let definitions = table.columns.iter().filter(|it| it.column.has_computed_default && it.column.is_nullable);
     definitions.map(|definition| {
         let message = format!(
-            "the simulated primary does not compute column \"{}\" of table \"{}\"; an insert that omits it stores NULL",
+            "the simulated primary does not compute column \"{}\" of table \"{}\"; an insert that omits it is refused",
             definition.column.name, table.name
         );
         SqlError::new(definition.location, message)
