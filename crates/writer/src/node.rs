@@ -12,7 +12,6 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
-use livejoin_protocol::writer::get_restart_number;
 use livejoin_sql::ApplicationDirectory;
 use serde_json::json;
 
@@ -118,9 +117,8 @@ impl WriterNode {
     /// The lost records may have started timelines that no reader has seen. The restart number, a Unix time, is above those.
     pub fn get_requested_fork(&self) -> Option<Version> {
         let version = self.writer.get_version();
-        let restart_timeline = u32::try_from(get_restart_number(self.writer.get_epoch()?)).unwrap_or(0);
-        (self.lost_timeline >= version.timeline)
-            .then(|| Version::new(restart_timeline.max(self.lost_timeline + 1), version.position))
+        (self.writer.get_epoch().is_some() && self.lost_timeline >= version.timeline)
+            .then(|| Version::new(self.writer.get_next_timeline().max(self.lost_timeline + 1), version.position))
     }
 
     pub fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use livejoin_progress::Version;
 use rustix::process::Signal;
 
 use crate::backup::{commit_note, get_version, query_at_version};
@@ -60,7 +59,8 @@ fn keep_the_version_after_a_restart_and_subtract_a_lag_from_it() {
         assert_eq!(query_at_version(&cluster, second_version).await, 200);
         assert_eq!(get_version(&cluster).await, second_version);
         cluster.run_command("failover --lag=1").await.unwrap();
-        assert_eq!(get_version(&cluster).await, Version::new(2, first_version.position));
+        let fork = get_version(&cluster).await;
+        assert!(fork.timeline > 2 && fork.position == first_version.position, "{fork}");
     });
 }
 
@@ -80,7 +80,6 @@ fn reuse_no_version_when_two_accepted_losses_start_one_timeline() {
 }
 
 #[test]
-#[should_panic(expected = "A16: a rewind to before an unannounced restore reuses the timeline of a lost rewind")]
 fn reuse_no_version_of_a_lost_rewind() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&NODES[3..]).await;

@@ -205,8 +205,9 @@ impl Source {
                 NodeEvent::AdvanceRequested => self.request_marker(),
                 NodeEvent::ForkRefused => {
                     tracing::warn!("the log no longer retains the last surviving commit; forking at its head");
-                    let Version { timeline, position } = self.node.writer.get_version();
-                    self.node.writer.add_fork(environment, Version::new(timeline + 1, position));
+                    let fork =
+                        Version::new(self.node.writer.get_next_timeline(), self.node.writer.get_version().position);
+                    self.node.writer.add_fork(environment, fork);
                 }
             }
         }

@@ -50,7 +50,7 @@ impl Ingest<'_> {
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
             self.mark_all_tables_waiting(head.position + 1);
         }
-        let fork = Version::new(head.timeline + 1, position);
+        let fork = Version::new(self.writer.get_next_timeline(), position);
         tracing::warn!(cause = reload.message, from = %head, to = %fork, "forking the log for a reload");
         self.writer.add_fork(self.environment, fork);
         self.replica.discard_rows();
@@ -190,8 +190,8 @@ impl Ingest<'_> {
         // The versions since such a fork show lost commits too, so the snapshot cannot share their timeline.
         let last_fork = self.writer.get_committed_state().timelines.get_forks().last();
         if last_fork.is_some_and(|fork| fork.position > surviving_position) {
-            let Version { timeline, position } = self.writer.get_version();
-            self.writer.add_fork(self.environment, Version::new(timeline + 1, position));
+            let fork = Version::new(self.writer.get_next_timeline(), self.writer.get_version().position);
+            self.writer.add_fork(self.environment, fork);
         }
         upstream_forks.insert(self.writer.get_version().timeline, surviving_position);
         upstream_forks

@@ -192,7 +192,7 @@ impl<Caller> Primary<Caller> {
         if timeline != version.timeline {
             return Err(ApiError::TimelineNotCurrent { timeline, version });
         }
-        Ok(self.start_fork(environment, Version::new(timeline + 1, position), false))
+        Ok(self.start_fork(environment, Version::new(self.node.writer.get_next_timeline(), position), false))
     }
 
     pub(super) fn start_fork(&mut self, environment: &dyn Environment, fork: Version, is_failover: bool) -> Version {

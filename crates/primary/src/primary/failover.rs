@@ -49,6 +49,7 @@ impl<Caller> Primary<Caller> {
     ) -> Option<Outcome> {
         let current = self.node.replica.get_application().expect("an application is deployed").clone();
         let (head, key_hash) = (self.node.writer.get_version(), key.map(xxh3_64));
+        let mut fork_position = lag_origin.saturating_sub(lag);
         if let Some(intent) = current.writer_state.failovers.iter().find(|intent| intent.key_hash == key_hash) {
             let fork = get_fork(intent);
             if key.is_some() && self.node.writer.get_committed_state().timelines.get_forks().contains(&fork) {
@@ -65,11 +66,17 @@ impl<Caller> Primary<Caller> {
             }
             // After further commits, the stored fork would discard more than `lag` of them.
             let last_version = current.writer_state.position_gaps.skip_trailing_gaps(head);
-            if intent.lag == lag && last_version == Version::new(fork.timeline - 1, intent.record_position) {
-                return Some(Ok(self.start_fork(environment, fork, true)));
+            if intent.lag == lag
+                && last_version.timeline < fork.timeline
+                && last_version.position == intent.record_position
+            {
+                if fork.timeline == self.node.writer.get_next_timeline() {
+                    return Some(Ok(self.start_fork(environment, fork, true)));
+                }
+                // The log has restarted, so the intent is stored again with another timeline.
+                fork_position = fork.position;
             }
         }
-        let fork_position = lag_origin.saturating_sub(lag);
         if self.is_expired(fork_position) {
             return Some(Err(ApiError::PositionNotRetained { position: fork_position, version: head }));
         }
@@ -83,7 +90,7 @@ impl<Caller> Primary<Caller> {
         intents.push(FailoverIntent {
             key_hash,
             lag,
-            fork_timeline: head.timeline + 1,
+            fork_timeline: self.node.writer.get_next_timeline(),
             fork_position,
             record_position,
             retry_deadline_us: None,

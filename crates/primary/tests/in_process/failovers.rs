@@ -160,7 +160,8 @@ fn discard_further_commits_for_a_failover_that_follows_an_answered_one() {
     assert_eq!(cluster.commit_operations(&[]), Ok(Version::new(3, 6)));
     (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
     cluster.restart_primaries();
-    assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(4, 4)));
+    let fork = cluster.execute_request(Request::Failover { lag: 2 }).unwrap();
+    assert!(fork.timeline > 4 && fork.position == 4, "{fork}");
 }
 
 /// The caller's socket, or a proxy's, has acknowledged the first response.

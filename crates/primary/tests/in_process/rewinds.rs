@@ -201,7 +201,9 @@ fn discard_the_whole_lag_of_a_failover_that_is_retried_after_a_restart_of_the_lo
         cluster.run_for(Duration::from_millis(delay_ms));
         (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
         cluster.run_for(Duration::from_secs(10));
-        assert_eq!(cluster.execute_request(create_request()), Ok(Version::new(2, 2)), "delay_ms={delay_ms}");
+        let fork = cluster.execute_request(create_request()).unwrap();
+        assert!(fork.timeline > 1 && fork.position == 2, "delay_ms={delay_ms}: {fork}");
+        assert_eq!(cluster.execute_request(create_request()), Ok(fork));
     }
 }
 

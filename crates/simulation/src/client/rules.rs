@@ -332,7 +332,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "F3: two records may have one version after a rewind")]
+    #[should_panic(expected = "version reused")]
     fn refuse_a_record_that_issues_a_lost_version_after_a_rewind() {
         let mut history = History::default();
         commit_record(&mut history, (1, 2), Variant::default());
@@ -343,8 +343,7 @@ mod tests {
         };
         rewind_and_commit(&mut history, 1);
         history.restore_chain(restored_chain);
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| rewind_and_commit(&mut history, 2)));
-        assert!(outcome.is_err(), "F3: two records may have one version after a rewind");
+        rewind_and_commit(&mut history, 2);
     }
 
     /// Moves an empty board, without a reset, to a version that names a lost record and a new one.

@@ -314,28 +314,17 @@ impl History {
         id
     }
 
-    /// Checks that no lost record has issued a version of record `id`. There are two exceptions, in which the contract
-    /// prescribes the version: the LSNs of PostgreSQL, and a timeline that a rewind has started after the restore.
+    /// Checks that no lost record has issued a version of record `id`. PostgreSQL assigns its LSNs itself.
     fn check_version_is_new(&self, id: RecordId) {
         let record = &self.records[id];
         if self.is_postgres || record.point.version == Version::INITIAL {
             return;
         }
-        let find_rewind = |record| {
-            let mut ancestors =
-                std::iter::successors(Some(record), |it: &&CommittedRecord| Some(&self.records[it.previous?]));
-            let fork = ancestors.find(|it| it.is_fork)?;
-            (ancestors.next()?.point.version.timeline + 1 == fork.point.version.timeline).then_some(fork.point)
-        };
-        for other in self.list_records_from(record.first_version).filter(|it| it.first_version <= record.point.version)
+        if let Some(other) =
+            self.list_records_from(record.first_version).find(|it| it.first_version <= record.point.version)
         {
-            assert!(
-                find_rewind(record).is_some_and(|rewind| Some(rewind) != find_rewind(other)),
-                "version reused: {:?} and {:?} both issue {}",
-                other.point,
-                record.point,
-                record.first_version.max(other.first_version)
-            );
+            let version = record.first_version.max(other.first_version);
+            panic!("version reused: {:?} and {:?} both issue {version}", other.point, record.point);
         }
     }
 

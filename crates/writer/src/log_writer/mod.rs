@@ -24,7 +24,9 @@ use livejoin_data::{Change, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::record::{LogId, LogIdentity, LogState, REPLICA_COUNT, RecordBody, is_log_corroborated};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{
+    HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse, get_restart_number,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::attestor::Attestor;
@@ -549,6 +551,13 @@ impl LogWriter {
         let version = Version::new(self.get_version().timeline, position);
         self.get_session_mut().add_control_record(environment, version, RecordBody::Deploy(application));
         version
+    }
+
+    /// Returns the timeline of the next fork. A quorum that has restarted may have lost forks, whose timelines are all below
+    /// the log's restart number.
+    pub fn get_next_timeline(&self) -> u32 {
+        let restart_timeline = u32::try_from(get_restart_number(self.get_session().epoch)).unwrap_or(0);
+        restart_timeline.max(self.get_version().timeline + 1)
     }
 
     /// Starts the timeline `fork.timeline` from `fork.position`. If that is below the newest position, the log may
