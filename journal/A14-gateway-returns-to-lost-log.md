@@ -11,7 +11,7 @@ engine that had not been restarted, confirmed a discarded commit, and admitted a
 requires the contact for every switch. For a log that the gateway has left, or one without a higher timeline, it also requires the
 writer. So an operator can still abandon a restore and return to the old directories.
 
-**Test.** `backup::keep_a_gateway_from_returning_to_a_lost_log` among the operations tests.
+**Test.** `backup::keep_a_gateway_on_the_log_that_its_log_servers_confirm` among the operations tests.
 
 **Cost.** Results wait for an engine of the current log. A starting gateway requires the contact too, since it cannot tell a replaced
 log from an unavailable one. So it does not become ready during an outage of the log.

@@ -44,7 +44,7 @@ pub struct RestoreOptions {
     #[arg(long, value_name = "FILE")]
     input: PathBuf,
 
-    /// Timeline to start, above all that the lost log used [default: the Unix time in seconds]
+    /// Timeline to start, above all that the lost log used; at least the default [default: the Unix time in seconds]
     #[arg(long)]
     timeline: Option<u32>,
 
@@ -83,15 +83,15 @@ async fn open_backup(options: &RestoreOptions) -> anyhow::Result<Backup> {
 /// With a correct clock, the Unix time exceeds every earlier timeline, also after an earlier restore. A gateway that has
 /// served a higher one has the log forked again.
 fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::Result<u32> {
-    let timeline = match requested {
-        Some(timeline) => timeline,
-        None => {
-            u32::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?.max(backup_version.timeline.saturating_add(1))
-        }
-    };
+    let unix_time_s = u32::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+    let timeline = requested.unwrap_or(unix_time_s.max(backup_version.timeline.saturating_add(1)));
     ensure!(
         timeline > backup_version.timeline,
         "--timeline {timeline} is not above the backup's version {backup_version}"
+    );
+    ensure!(
+        timeline >= unix_time_s,
+        "--timeline {timeline} is below the Unix time {unix_time_s}, so the lost log may have used it"
     );
     Ok(timeline)
 }
@@ -204,7 +204,6 @@ impl Backup {
         let gap = PositionGap::create_after(writer.get_version(), environment.get_unix_time_us());
         let state = &mut application.writer_state;
         state.position_gaps.add_gap(PositionGap { start_position: self.version.position.max(1), ..gap });
-        state.restore_version = Some(gap.get_end_version());
         state.restart_number = get_restart_number(writer.get_epoch().expect("the writer holds an epoch"));
         let bytes = self.added_application.insert(application.encode().into());
         writer.add_deploy(environment, gap.end_position, bytes.clone());

@@ -4,14 +4,13 @@
 //! other log is the current one. Until then, results wait.
 //!
 //! An engine with a wrong list of log servers follows a log that has a quorum and a writer. Nothing in its context tells that
-//! log from a new database, so the gateway asks its own log servers, also before it adopts its first log.
+//! log from a new database, or from a backup that was restored elsewhere. So the gateway adopts only a log that its own log servers confirm.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::LogContext;
-use livejoin_sql::Application;
 
 /// How long a `ConfiguredLog` holds.
 const CHECK_VALIDITY_PERIOD: Duration = Duration::from_millis(1500);
@@ -72,16 +71,10 @@ impl LogSuccession {
         let Some((log, _)) = self.last_check.filter(|&(_, time)| is_valid(time)) else {
             return Err("the servers in --log-servers have yet to report their log");
         };
-        // A restore may have moved the log to other addresses than those that the gateway was started with.
-        let is_successor = |current: &LogContext| {
-            next.version.timeline > current.version.timeline
-                && (self.superseded_tags.contains(&next.log_tag) || is_later_restore(current, next))
-        };
         match log {
             ConfiguredLog::Confirmed { tag } if tag == next.log_tag => Ok(()),
             ConfiguredLog::Confirmed { .. } => Err("the servers in --log-servers hold another log"),
-            _ if current.is_some_and(is_successor) => Ok(()),
-            _ => Err("too few of the servers in --log-servers report that log"),
+            ConfiguredLog::Unconfirmed => Err("too few of the servers in --log-servers report that log"),
         }
     }
 
@@ -103,18 +96,6 @@ impl LogSuccession {
         self.superseded_tags.insert(current.log_tag);
         Ok(())
     }
-}
-
-/// Returns whether `livejoin restore` has created the log of `next`, and not before that of `current`. A rewind or an accepted
-/// loss raises a timeline too, so a higher one does not show that.
-fn is_later_restore(current: &LogContext, next: &LogContext) -> bool {
-    let find_restore =
-        |context: &LogContext| Application::decode_writer_state(&context.application).ok()?.restore_version;
-    let [current, next] = [current, next].map(find_restore);
-    // The position is the Unix time of the restore, and the operator can choose the timeline.
-    next.is_some_and(|next| {
-        current.is_none_or(|current| next.timeline > current.timeline || next.position > current.position)
-    })
 }
 
 #[cfg(test)]
@@ -169,39 +150,5 @@ mod tests {
         }
         assert_eq!(succession.verify_log(Some(&current), &next, now), Ok(()));
         assert!(!succession.is_check_due(now + RECHECK_PERIOD));
-    }
-
-    fn create_restored_context(log_tag: u32, timeline: u32, restore_version: Option<(u32, u64)>) -> LogContext {
-        let schema_sql = "CREATE TABLE notes (id bigint PRIMARY KEY);".to_owned();
-        let source = livejoin_sql::ApplicationSource { schema_sql, queries_sql: String::new(), config_toml: None };
-        let mut application = Application::compile(&source, None).unwrap();
-        application.writer_state.restore_version = restore_version.map(Version::from);
-        LogContext { application: application.encode().into(), ..create_context(log_tag, timeline) }
-    }
-
-    #[test]
-    fn adopt_only_a_later_restore_during_an_outage_of_the_log() {
-        for (current_restore, next_restore, expected) in [
-            (None, None, false),
-            (Some((5, 1000)), None, false),
-            (Some((5, 1000)), Some((4, 900)), false),
-            (None, Some((2, 900)), true),
-            (Some((5, 1000)), Some((6, 900)), true),
-            (Some((5, 1000)), Some((4, 1100)), true),
-        ] {
-            let current = create_restored_context(1, 5, current_restore);
-            let next = create_restored_context(2, 9, next_restore);
-            let is_accepted = is_log_accepted(ConfiguredLog::Unconfirmed, Some(current), next);
-            assert_eq!(is_accepted, expected, "from {current_restore:?} to {next_restore:?}");
-        }
-    }
-
-    #[test]
-    fn return_to_a_superseded_log_during_an_outage_of_the_log() {
-        let (mut succession, now) = (LogSuccession { is_check_enabled: true, ..Default::default() }, Instant::now());
-        let restored = create_restored_context(2, 5, Some((5, 1000)));
-        succession.switch_log(&create_context(1, 1), &restored).unwrap();
-        succession.record_check(ConfiguredLog::Unconfirmed, now);
-        assert_eq!(succession.verify_log(Some(&restored), &create_context(1, 6), now), Ok(()));
     }
 }

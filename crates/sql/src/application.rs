@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
-use livejoin_progress::{PositionGaps, Version};
+use livejoin_progress::PositionGaps;
 use serde::{Deserialize, Serialize};
 
 use crate::binder::COLLATION_MISMATCH_TEXT;
@@ -63,9 +63,6 @@ pub struct WriterState {
     /// The log's restart number at the newest of `position_gaps`.
     #[serde(default)]
     pub restart_number: u64,
-    /// The first served version of the restore that created the log, if one did.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub restore_version: Option<Version>,
 }
 
 /// Stored before a failover's fork. The failover has happened if the log has that fork.

@@ -19,6 +19,9 @@ use crate::cluster::{Cluster, QUERIES, SECRET, wait_until};
 use crate::run_test;
 use crate::traffic::{OWNER_COUNT, Traffic};
 
+/// What a restore chooses under a clock that is years ahead.
+const FUTURE_TIMELINE: u32 = 4_000_000_000;
+
 pub async fn get_version(cluster: &Cluster) -> Version {
     let version = Cell::new(None);
     let fetch_version = async || {
@@ -67,6 +70,8 @@ fn reset_connected_clients_at_a_higher_version_after_a_restore() {
         std::fs::write(cluster.get_path("truncated"), &backup[..backup.len() - 1]).unwrap();
         assert!(cluster.run_command("restore --input=truncated").await.unwrap_err().contains("is truncated"));
         assert!(cluster.run_command("restore --input=backup --timeline=2").await.unwrap_err().contains("is not above"));
+        let error = cluster.run_command("restore --input=backup --timeline=900").await.unwrap_err();
+        assert!(error.contains("is below the Unix time"), "{error}");
         cluster.run_command("restore --input=backup").await.unwrap();
         cluster.start_nodes(&["primary-0"]).await;
 
@@ -262,7 +267,9 @@ fn fork_a_restored_log_above_the_timeline_that_a_gateway_has_served() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
         cluster.run_command("backup --output=backup").await.unwrap();
-        for (timeline, expected_timeline) in [(900, 900), (500, 901)] {
+        for (timeline, expected_timeline) in
+            [(FUTURE_TIMELINE, FUTURE_TIMELINE), (FUTURE_TIMELINE - 400, FUTURE_TIMELINE + 1)]
+        {
             cluster.stop_node("primary-0", Signal::KILL).await;
             cluster.replace_log().await;
             cluster.run_command(&format!("restore --input=backup --timeline={timeline}")).await.unwrap();
@@ -272,20 +279,25 @@ fn fork_a_restored_log_above_the_timeline_that_a_gateway_has_served() {
     });
 }
 
+async fn restore_to_future_timeline(cluster: &mut Cluster) {
+    cluster.stop_node("primary-0", Signal::KILL).await;
+    cluster.replace_log().await;
+    cluster.run_command(&format!("restore --input=backup --timeline={FUTURE_TIMELINE}")).await.unwrap();
+    cluster.start_nodes(&["primary-0"]).await;
+}
+
 /// Returns the cluster, and the version of a lost commit whose timeline number the restore has reused.
 async fn restore_onto_used_timeline() -> (Cluster, Version) {
     let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
     let surviving_version = commit_note(&cluster, 1).await;
     cluster.run_command("backup --output=backup").await.unwrap();
-    commit_note(&cluster, 2).await;
-    cluster.run_command("rewind --position=2").await.unwrap();
-    let lost_version = commit_note(&cluster, 3).await;
+    restore_to_future_timeline(&mut cluster).await;
+    wait_for_gateway_timeline(&cluster).await;
+    let lost_version = commit_note(&cluster, 2).await;
     assert_eq!(query_at_version(&cluster, lost_version).await, 200);
-    cluster.stop_node("primary-0", Signal::KILL).await;
-    cluster.replace_log().await;
-    cluster.run_command("restore --input=backup --timeline=2").await.unwrap();
-    cluster.start_nodes(&["primary-0"]).await;
-    let has_forked = async || cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"] == 3;
+    restore_to_future_timeline(&mut cluster).await;
+    let has_forked =
+        async || cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"] == FUTURE_TIMELINE + 1;
     wait_until("the gateway serves the restored log", has_forked).await;
     assert_eq!(query_at_version(&cluster, surviving_version).await, 200);
     (cluster, lost_version)
@@ -319,7 +331,7 @@ fn confirm_a_commit_that_a_second_restore_has_recovered() {
         let version = commit_note(&cluster, 2).await;
         assert_eq!(query_at_version(&cluster, version).await, 200);
         cluster.run_command("backup --output=newer").await.unwrap();
-        for (options, expected_status) in [("--input=older --timeline=10", 409), ("--input=newer --timeline=20", 200)] {
+        for (options, expected_status) in [("--input=older", 409), ("--input=newer", 200)] {
             cluster.stop_node("primary-0", Signal::KILL).await;
             cluster.replace_log().await;
             cluster.run_command(&format!("restore {options}")).await.unwrap();
@@ -335,7 +347,7 @@ fn restore_into_empty_log_servers_that_accept_data_loss() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
         cluster.run_command("backup --output=backup").await.unwrap();
-        for options in ["", " --timeline=2"] {
+        for options in ["", &format!(" --timeline={FUTURE_TIMELINE}")] {
             cluster.stop_node("primary-0", Signal::KILL).await;
             cluster.accepts_data_loss = true;
             cluster.replace_log().await;
@@ -382,21 +394,28 @@ fn fork_the_original_log_above_an_abandoned_restore() {
 }
 
 #[test]
-fn keep_a_gateway_from_returning_to_a_lost_log() {
+fn keep_a_gateway_on_the_log_that_its_log_servers_confirm() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
         cluster.run_command("backup --output=backup").await.unwrap();
         cluster.stop_node("primary-0", Signal::KILL).await;
         cluster.move_log().await;
-        cluster.run_command("restore --input=backup --timeline=900").await.unwrap();
+        cluster.run_command(&format!("restore --input=backup --timeline={FUTURE_TIMELINE}")).await.unwrap();
         cluster.start_nodes(&["primary-0", "engine-1"]).await;
+        let has_refused_restored_log = async || {
+            assert_eq!(cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"], 1);
+            cluster.read_logs().contains("too few of the servers in --log-servers")
+        };
+        wait_until("the gateway with the old list refuses the restored log", has_refused_restored_log).await;
+        cluster.stop_node("gateway-0", Signal::KILL).await;
+        cluster.start_nodes(&["gateway-0"]).await;
         wait_for_gateway_timeline(&cluster).await;
 
         cluster.stop_node("engine-1", Signal::KILL).await;
         let count_refusals = || cluster.read_logs().matches("an engine follows another log").count();
         let initial_count = count_refusals();
         let has_refused_twice = async || {
-            assert_eq!(cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"], 900);
+            assert_eq!(cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"], FUTURE_TIMELINE);
             count_refusals() >= initial_count + 2
         };
         wait_until("the gateway refuses the engine of the lost log", has_refused_twice).await;
