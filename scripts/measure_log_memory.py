@@ -41,6 +41,7 @@ class Cluster:
         self.environment = os.environ | {
             "LIVEJOIN_LOG_SERVERS": addresses,
             "LIVEJOIN_CLUSTER_SECRET": secrets.token_hex(16),
+            "LIVEJOIN_CREATE_LOG": "true",
             "LIVEJOIN_ADMIN_TOKEN": self.token,
         }
 

@@ -56,6 +56,7 @@ class Cluster:
         self.environment = os.environ | {
             "LIVEJOIN_LOG_SERVERS": f"127.0.0.1:{arguments.first_port + 2}",
             "LIVEJOIN_CLUSTER_SECRET": secrets.token_hex(16),
+            "LIVEJOIN_CREATE_LOG": "true",
             "LIVEJOIN_ADMIN_TOKEN": self.token,
         }
 

@@ -83,6 +83,7 @@ def start_cluster(arguments: argparse.Namespace, header: str) -> list[Machine]:
         for index in range(machine_count)
     ]
     os.environ["LIVEJOIN_BINARY"] = str(arguments.binary)
+    os.environ["LIVEJOIN_ALLOW_PLAINTEXT"] = os.environ["LIVEJOIN_CREATE_LOG"] = "true"
     os.environ["LIVEJOIN_LOG_SERVERS"] = ",".join(f"{log.address}:7000" for log in select_machines("log", machines))
     for name in ["CLUSTER_SECRET", "ADMIN_TOKEN", "JWT_SECRET"]:
         os.environ[f"LIVEJOIN_{name}"] = secrets.token_hex(32)

@@ -20,6 +20,9 @@ x-cluster: &cluster
   LIVEJOIN_LOG_SERVERS: log-0:7000,log-1:7000,log-2:7000
   LIVEJOIN_CLUSTER_SECRET: ${LIVEJOIN_CLUSTER_SECRET:?}
   LIVEJOIN_ADMIN_TOKEN: ${LIVEJOIN_ADMIN_TOKEN:?}
+  LIVEJOIN_CREATE_LOG: ${LIVEJOIN_CREATE_LOG:-false}
+  # The network is private to this machine, and ports are published only on its loopback address.
+  LIVEJOIN_ALLOW_PLAINTEXT: "true"
 
 x-source: &source
   <<: *cluster

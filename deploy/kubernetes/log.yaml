@@ -25,6 +25,9 @@ spec:
           env:
             - name: LIVEJOIN_SERVER_INDEX
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } }
+            # This config map exists only during the first start.
+            - name: LIVEJOIN_CREATE_LOG
+              valueFrom: { configMapKeyRef: { name: livejoin-create-log, key: enabled, optional: true } }
           volumeMounts:
             - { name: data, mountPath: /data }
   volumeClaimTemplates:

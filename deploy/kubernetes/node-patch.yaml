@@ -33,6 +33,9 @@ spec:
               value: $(POD_IP):7000
             - name: LIVEJOIN_LOG_SERVERS
               value: livejoin-log-0.livejoin:7000,livejoin-log-1.livejoin:7000,livejoin-log-2.livejoin:7000
+            # The ingress ends TLS, so tokens cross the pod network unencrypted.
+            - name: LIVEJOIN_ALLOW_PLAINTEXT
+              value: "true"
             - name: LIVEJOIN_CLUSTER_SECRET
               valueFrom: { secretKeyRef: { name: livejoin, key: LIVEJOIN_CLUSTER_SECRET } }
             - name: LIVEJOIN_ADMIN_TOKEN

@@ -10,6 +10,8 @@ use std::process::Command;
 /// Followed by an argument's index, it names the variable that holds the argument.
 const HIDDEN_ARGUMENT_PREFIX: &str = "LIVEJOIN_HIDDEN_ARGUMENT_";
 const HIDDEN_ARGUMENT_PLACEHOLDER: &str = "(hidden)";
+/// The only options whose argument can hold a secret: the password in a URL, and a client's JWT.
+const SECRET_OPTION_NAMES: [&str; 2] = ["postgres", "token"];
 
 /// Removes the carriage return that an environment file with CRLF line endings leaves on each value.
 ///
@@ -34,7 +36,7 @@ pub unsafe fn trim_environment_variables() {
 /// # Safety
 ///
 /// No other thread may be running.
-pub unsafe fn hide_secret_arguments(parser: &clap::Command) -> io::Result<Vec<OsString>> {
+pub unsafe fn hide_secret_arguments() -> io::Result<Vec<OsString>> {
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
     let mut has_hidden_argument = false;
     for (index, argument) in arguments.iter_mut().enumerate() {
@@ -46,7 +48,7 @@ pub unsafe fn hide_secret_arguments(parser: &clap::Command) -> io::Result<Vec<Os
             unsafe { std::env::remove_var(name) };
         }
     }
-    let secret_indexes = list_secret_indexes(parser, &arguments);
+    let secret_indexes = list_secret_indexes(&arguments);
     if has_hidden_argument || secret_indexes.is_empty() {
         return Ok(arguments);
     }
@@ -58,11 +60,8 @@ pub unsafe fn hide_secret_arguments(parser: &clap::Command) -> io::Result<Vec<Os
     Err(command.arg0(&arguments[0]).args(&arguments[1..]).exec())
 }
 
-/// An option is secret if it has `hide_env_values`. It is also found where `--gateway-arg` or the like passes it on.
-fn list_secret_indexes(parser: &clap::Command, arguments: &[OsString]) -> Vec<usize> {
-    let options = parser.get_subcommands().flat_map(clap::Command::get_arguments);
-    let secret_names: Vec<&str> =
-        options.filter(|option| option.is_hide_env_values_set()).filter_map(clap::Arg::get_long).collect();
+/// Also finds an option where `--primary-arg` or the like passes it on.
+fn list_secret_indexes(arguments: &[OsString]) -> Vec<usize> {
     let mut indexes = Vec::new();
     // The option that passes the current argument on, or `None` for an argument of this process.
     let mut recipient = None;
@@ -76,7 +75,7 @@ fn list_secret_indexes(parser: &clap::Command, arguments: &[OsString]) -> Vec<us
                     indexes.push(index);
                     break;
                 }
-                Some(name) if secret_names.contains(&name) => {
+                Some(name) if SECRET_OPTION_NAMES.contains(&name) => {
                     recipients_awaiting_secret.insert(recipient.clone());
                 }
                 _ => break,

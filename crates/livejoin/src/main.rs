@@ -30,7 +30,7 @@ fn main() -> ExitCode {
     // This reads the variables.
     let parser = Arguments::command();
     // SAFETY: no other thread has been started.
-    let command_line = unsafe { invocation::hide_secret_arguments(&parser) };
+    let command_line = unsafe { invocation::hide_secret_arguments() };
     let matches = match command_line {
         Ok(command_line) => parser.get_matches_from(command_line),
         Err(error) => {

@@ -220,43 +220,55 @@ fn refuse_the_manifest_in_a_copy_of_a_running_cluster() {
 }
 
 #[test]
-fn hide_secret_arguments_from_the_process_list() {
+fn read_a_secret_from_a_file_and_refuse_it_as_an_argument() {
     let secret = "a-test-secret-of-at-least-32-bytes";
     let project = Project::create();
-    let cluster = project.start_cluster(&format!(
-        "up --app . --port 0 --log-servers 1 --primaries 1 --engines 1 --primary-arg=--admin-token={secret} \
-         --gateway-arg --jwt-secret --engine-arg=--admin-token --gateway-arg {secret} --engine-arg={secret}"
-    ));
-    for pid in project.list_nodes().iter().map(|node| node["pid"].to_string()).chain([cluster.0.id().to_string()]) {
-        let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
-        assert!(arguments.contains("livejoin") && !arguments.contains(secret), "{arguments}");
+    for option in
+        ["gateway --cluster-secret", "gateway --admin-token", "gateway --jwt-secret", "postgres-source --status-token"]
+    {
+        project.check_failure(&format!("{option}={secret}"), "unexpected argument");
     }
-    let url = format!("{}/v1/status", project.read_manifest()["primary_urls"][0].as_str().unwrap());
-    project
-        .wait_until("the primary accepts the token", || is_successful(|client| client.get(&url).bearer_auth(secret)));
+    fs::write(project.get_path().join("token"), format!("\u{feff}{secret}\r\n")).unwrap();
+    let _cluster = project.start_cluster(
+        "up --app . --port 0 --log-servers 1 --primaries 1 --engines 1 --engine-arg=--admin-token-file=token",
+    );
+    let engine = project.list_nodes().into_iter().find(|node| node["role"] == "engine").unwrap();
+    let url = format!("{}/v1/node", engine["http_url"].as_str().unwrap());
+    project.wait_until("the engine accepts the token", || is_successful(|client| client.get(&url).bearer_auth(secret)));
 }
 
 #[test]
-#[should_panic(expected = "K11: a non-loopback address without a certificate accepts an unencrypted token")]
-fn require_tls_for_the_admin_token_on_a_non_loopback_address() {
+fn require_a_certificate_or_allow_plaintext_on_a_non_loopback_address() {
     let project = Project::create();
-    let secret = format!("{:032x}", rand::random::<u128>());
-    let log_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
-    let mut command = project.build_command(&format!(
-        "log --name=log-0 --server-index=0 --data-dir=log --listen={0} --log-servers={0} --http-listen=0.0.0.0:0",
-        log_port.get_address()
-    ));
-    command.envs(["LIVEJOIN_CLUSTER_SECRET", "LIVEJOIN_ADMIN_TOKEN"].map(|name| (name, &secret)));
-    let mut server = Process(command.stderr(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(server.0.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let port =
-        lines.find_map(|line| line.split_once("http_address=0.0.0.0:")?.1.split(' ').next()?.parse::<u16>().ok());
-    let is_accepted = port.is_some_and(|port| {
-        is_successful(|client| {
-            client.get(format!("http://127.0.0.1:{port}/v1/node")).bearer_auth(&secret).timeout(Duration::from_secs(60))
-        })
-    });
-    assert!(!is_accepted, "K11: a non-loopback address without a certificate accepts an unencrypted token");
+    for (options, expected_message) in [
+        ("--http-listen=0.0.0.0:0 --client-listen=127.0.0.1:0", "set --http-tls-certificate, or --allow-plaintext"),
+        ("--client-listen=0.0.0.0:0", "set --tls-certificate, or --allow-plaintext"),
+        ("--http-listen=0.0.0.0:0 --client-listen=0.0.0.0:0 --allow-plaintext", "listening"),
+    ] {
+        let log_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+        let mut command = project
+            .build_command(&format!("gateway --name=gateway-0 --log-servers={} {options}", log_port.get_address()));
+        let secret = format!("{:032x}", rand::random::<u128>());
+        command.envs(["LIVEJOIN_CLUSTER_SECRET", "LIVEJOIN_JWT_SECRET"].map(|name| (name, &secret)));
+        let mut gateway = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(gateway.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let line = lines.find(|line| line.starts_with("error") || line.contains("listening")).unwrap();
+        assert!(line.contains(expected_message), "{options}: {line}");
+    }
+}
+
+#[test]
+fn create_no_second_log_in_the_data_directory_of_up() {
+    let project = Project::create();
+    let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");
+    let server = project.list_nodes().into_iter().find(|node| node["role"] == "log").unwrap();
+    let pid = Pid::from_raw(server["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    fs::rename(project.get_path().join("state/log-0"), project.get_path().join("unmounted")).unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    let read_log = || fs::read_to_string(project.get_path().join("up.log")).unwrap();
+    project.wait_until("the log server waits for its directory", || read_log().contains("--create-log"));
+    assert!(!is_successful(|client| client.get(format!("{}/readyz", server["http_url"].as_str().unwrap()))));
 }
 
 #[test]
@@ -269,6 +281,7 @@ fn start_a_log_server_from_an_environment_file_with_spaces_and_crlf() {
         ("LIVEJOIN_LISTEN", &format!("{}\r", link_port.get_address())),
         ("LIVEJOIN_HTTP_LISTEN", &format!("{}\r", http_port.get_address())),
         ("LIVEJOIN_SERVER_INDEX", "0\r"),
+        ("LIVEJOIN_CREATE_LOG", "true\r"),
         ("LIVEJOIN_DATA_DIR", "log\r"),
         ("LIVEJOIN_CLUSTER_SECRET", "a-test-cluster-secret\r"),
         ("LIVEJOIN_ADMIN_TOKEN", "a-test-admin-token\r"),

@@ -28,9 +28,12 @@ pub struct LogConfig {
     pub buffered_bytes_max: usize,
     /// Whether to continue on a new timeline, instead of waiting, if acknowledged commits may be lost.
     pub accepts_data_loss: bool,
+    /// Whether to create a log, instead of waiting, if no server has one.
+    pub may_create_log: bool,
 }
 
 impl LogConfig {
+    /// Returns the settings for the first start of a new log.
     pub fn new(topology: LogTopology, server_index: usize) -> Self {
         let retention = Duration::from_secs(360);
         Self {
@@ -43,6 +46,7 @@ impl LogConfig {
             scrub_interval: Duration::from_secs(3600),
             buffered_bytes_max: 1 << 30,
             accepts_data_loss: false,
+            may_create_log: true,
         }
     }
 

@@ -47,6 +47,10 @@ pub struct LogOptions {
     #[arg(value_parser = humantime::parse_duration)]
     pub retention: Duration,
 
+    /// Create a new, empty log if the data directories of all log servers are empty. Pass it for the first start only
+    #[arg(long, env = "LIVEJOIN_CREATE_LOG")]
+    pub create_log: bool,
+
     /// Continue on a new timeline although acknowledged commits may be lost, as when two voters have lost their data.
     /// Pass it for one start only
     #[arg(long, env = "LIVEJOIN_ACCEPT_DATA_LOSS")]
@@ -62,6 +66,7 @@ pub async fn run_log_server(options: LogOptions) -> anyhow::Result<()> {
     let config = LogConfig {
         retention: options.retention,
         accepts_data_loss: options.accept_data_loss,
+        may_create_log: options.create_log,
         ..LogConfig::new(topology, options.server_index)
     };
     config.validate()?;

@@ -86,8 +86,8 @@ pub struct SourceOptions {
     #[arg(value_parser = clap::value_parser!(u64).range(1 << 10..=TRANSACTION_BYTES_LIMIT))]
     pub transaction_bytes_max: u64,
 
-    /// Bearer token that allows only GET /v1/status, for backends that read their own writes
-    #[arg(long, env = "LIVEJOIN_STATUS_TOKEN", value_name = "SECRET", hide_env_values = true)]
+    /// File with the bearer token that allows backends only GET /v1/status; the variable holds the token itself
+    #[arg(long = "status-token-file", env = "LIVEJOIN_STATUS_TOKEN", value_name = "FILE", hide_env_values = true)]
     pub status_token: Option<Secret>,
 
     #[command(flatten)]

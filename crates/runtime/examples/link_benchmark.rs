@@ -48,8 +48,11 @@ struct Arguments {
 }
 
 fn build_runtime(name: &str, listen: &str, server: &str, encryption: &str) -> anyhow::Result<NodeRuntime<EchoNode>> {
+    let secret_file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&secret_file, "link-benchmark-secret")?;
     let arguments = format!(
-        "benchmark --name={name} --listen={listen} --log-servers={server} --link-encryption={encryption} --cluster-secret=link-benchmark-secret"
+        "benchmark --name={name} --listen={listen} --log-servers={server} --link-encryption={encryption} --cluster-secret-file={}",
+        secret_file.path().display()
     );
     NodeRuntime::new(
         &Arguments::parse_from(arguments.split(' ')).node,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use livejoin_protocol::Address;
 
-use crate::Secret;
+use crate::{Secret, ServerTls};
 
 const NAME_BYTES_MAX: usize = 128;
 
@@ -50,22 +50,43 @@ pub struct NodeOptions {
     #[arg(long, env = "LIVEJOIN_HTTP_TLS_KEY", value_name = "FILE", requires = "http_tls_certificate")]
     pub http_tls_key: Option<PathBuf>,
 
+    /// Serve HTTP and clients on a non-loopback address without a certificate, as behind a proxy that ends TLS
+    #[arg(long, env = "LIVEJOIN_ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
+
     /// Link addresses of all log servers, in the same order on every node; also the seeds of membership
     #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     #[arg(value_parser = parse_address)]
     pub log_servers: Vec<Address>,
 
-    /// Secret that all nodes share; it authenticates links and gossip
-    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    /// File with the secret that authenticates the links and gossip of all nodes; the variable holds the secret itself
+    #[arg(long = "cluster-secret-file", env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "FILE")]
     pub cluster_secret: Secret,
 
     /// Links on which this node requires TLS; a link is encrypted if either end requires it
     #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
     pub link_encryption: LinkEncryption,
 
-    /// Bearer token for the primary's API and for the operator's view; without it, they refuse every request
-    #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "SECRET")]
+    /// File with the bearer token that the primary's API and the operator's view require; the variable holds the token itself
+    #[arg(long = "admin-token-file", env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "FILE")]
     pub admin_token: Option<Secret>,
+}
+
+impl NodeOptions {
+    /// Refuses a listener at which tokens would arrive unencrypted from other machines, unless `allow_plaintext` is set.
+    pub fn check_listener_encryption(
+        &self,
+        address: SocketAddr,
+        tls: Option<&ServerTls>,
+        certificate_option: &str,
+    ) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            tls.is_some() || address.ip().to_canonical().is_loopback() || self.allow_plaintext,
+            "tokens would reach {address} unencrypted: set {certificate_option}, \
+             or --allow-plaintext if a proxy or the network encrypts the traffic"
+        );
+        Ok(())
+    }
 }
 
 /// How a command that is no member of the cluster reaches the log.
@@ -76,8 +97,8 @@ pub struct ClientOptions {
     #[arg(value_parser = parse_address)]
     pub log_servers: Vec<Address>,
 
-    /// Secret that all nodes share
-    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    /// File with the secret that all nodes share; the variable holds the secret itself
+    #[arg(long = "cluster-secret-file", env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "FILE")]
     pub cluster_secret: Secret,
 
     /// Links on which this command requires TLS

@@ -1,10 +1,15 @@
-//! Secrets from the command line or the environment.
+//! Secrets from the environment or from files. Every user of a machine can read the arguments of a process.
 
+use std::ffi::OsStr;
 use std::fmt;
 use std::str::FromStr;
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
+use clap::builder::{PathBufValueParser, StringValueParser, TypedValueParser, ValueParserFactory};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{Arg, Command};
 
 const SECRET_BYTES_MIN: usize = 16;
 
@@ -51,5 +56,45 @@ impl FromStr for Secret {
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Secret(..)")
+    }
+}
+
+/// Parses an option whose variable holds a secret, and whose argument names a file with it.
+#[derive(Clone)]
+pub struct SecretParser;
+
+impl ValueParserFactory for Secret {
+    type Parser = SecretParser;
+
+    fn value_parser() -> SecretParser {
+        SecretParser
+    }
+}
+
+impl TypedValueParser for SecretParser {
+    type Value = Secret;
+
+    fn parse_ref(&self, command: &Command, option: Option<&Arg>, path: &OsStr) -> Result<Secret, clap::Error> {
+        let read_secret = |path| {
+            let text = std::fs::read_to_string(path).map_err(|error| format!("cannot read the file: {error}"))?;
+            text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).parse::<Secret>()
+        };
+        PathBufValueParser::new().try_map(read_secret).parse_ref(command, option, path)
+    }
+
+    fn parse_ref_(
+        &self,
+        command: &Command,
+        option: Option<&Arg>,
+        value: &OsStr,
+        source: ValueSource,
+    ) -> Result<Secret, clap::Error> {
+        let Some(variable) = option.and_then(Arg::get_env).filter(|_| source == ValueSource::EnvVariable) else {
+            return self.parse_ref(command, option, value);
+        };
+        // The error of `try_map` would quote the secret.
+        let create_error =
+            |cause| clap::Error::raw(ErrorKind::InvalidValue, format!("{}: {cause}\n", variable.display()));
+        StringValueParser::new().parse_ref(command, option, value)?.parse().map_err(create_error)
     }
 }

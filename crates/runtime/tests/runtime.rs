@@ -93,6 +93,11 @@ impl RunningNode {
         let (link_port, http_port) = (ReservedPort::reserve(0).unwrap(), ReservedPort::reserve(0).unwrap());
         let (link_address, http_address) = (link_port.get_address().to_string(), http_port.get_address());
         let seed_address = seed.map_or(&link_address, |seed| &seed.link_address);
+        let directory = tempfile::tempdir().unwrap();
+        let directory_name = directory.path().to_str().unwrap();
+        for (name, secret) in [("cluster", CLUSTER_SECRET), ("admin", ADMIN_TOKEN)] {
+            std::fs::write(directory.path().join(name), secret).unwrap();
+        }
         let arguments = Arguments::parse_from(
             [
                 "test".to_owned(),
@@ -100,11 +105,11 @@ impl RunningNode {
                 format!("--listen={link_address}"),
                 format!("--http-listen={http_address}"),
                 format!("--log-servers={seed_address}"),
-                format!("--cluster-secret={CLUSTER_SECRET}"),
-                format!("--admin-token={ADMIN_TOKEN}"),
+                format!("--cluster-secret-file={directory_name}/cluster"),
+                format!("--admin-token-file={directory_name}/admin"),
             ]
             .into_iter()
-            .chain(extra_argument.map(str::to_owned)),
+            .chain(extra_argument.map(|argument| argument.replace("DIRECTORY", directory_name))),
         );
         let role = if seed.is_some() { Role::Engine } else { Role::Log };
         let node = TestNode { should_echo: seed.is_none(), ..TestNode::default() };
@@ -231,7 +236,7 @@ fn close_link_at_queue_limit() {
 
 #[test]
 fn refuse_node_with_different_secret() {
-    run_link_test(Some("--cluster-secret=a different cluster secret"), async |server, client| {
+    run_link_test(Some("--cluster-secret-file=DIRECTORY/admin"), async |server, client| {
         let link = client.send_messages(&server, &[build_message(1, 1)]);
         client.wait_until(|node| node.closed_links == [link]).await;
         assert_eq!(server.handle.inspect_node(|node| node.received.len()), 0);

@@ -33,8 +33,8 @@ type HttpClient = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Authentication")]
 pub struct AuthenticationOptions {
-    /// Secret that verifies HS256, HS384 and HS512 tokens; at least 32 bytes
-    #[arg(long, env = "LIVEJOIN_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
+    /// File with a secret of at least 32 bytes for HS256, HS384 and HS512 tokens; the variable holds the secret itself
+    #[arg(long = "jwt-secret-file", env = "LIVEJOIN_JWT_SECRET", hide_env_values = true, value_name = "FILE")]
     pub jwt_secret: Option<Secret>,
 
     /// PEM file with RSA, ECDSA or Ed25519 public keys that verify tokens; repeatable

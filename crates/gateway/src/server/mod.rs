@@ -86,6 +86,7 @@ struct Server {
 pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let authenticator = options.authentication.create_authenticator()?;
     let tls = ServerTls::read_files(options.tls_certificate.as_deref(), options.tls_key.as_deref())?;
+    options.node.check_listener_encryption(options.client_listen, tls.as_ref(), "--tls-certificate")?;
     let listener = bind_client_listener(options.client_listen)?;
     let evictable_sockets = EvictableSockets::for_descriptor_limit();
     evictable_sockets.reserve_descriptors(&listener, options.config.max_connections)?;

@@ -53,8 +53,14 @@ impl LocalCluster {
         let (event_sender, events) = mpsc::channel(nodes.len());
         let (stop_request, stop_receiver) = watch::channel(false);
         let executable = std::env::current_exe().context("cannot find the path of this executable")?;
-        let launcher =
-            Rc::new(Launcher { executable, environment, log_file, events: event_sender, stop_request: stop_receiver });
+        let launcher = Rc::new(Launcher {
+            executable,
+            deploy_marker_path: data_directory.join(DEPLOY_MARKER_FILE_NAME),
+            environment,
+            log_file,
+            events: event_sender,
+            stop_request: stop_receiver,
+        });
         let mut supervisors = JoinSet::new();
         for (node_index, node) in nodes.into_iter().enumerate() {
             supervisors.spawn_local(launcher.clone().supervise_node(node_index, node));

@@ -27,6 +27,8 @@ pub enum NodeEvent {
 
 pub struct Launcher {
     pub executable: PathBuf,
+    /// Once this file exists, an empty directory of a log server means that data is missing.
+    pub deploy_marker_path: PathBuf,
     pub environment: Vec<(&'static str, String)>,
     pub log_file: Option<File>,
     pub events: mpsc::Sender<NodeEvent>,
@@ -78,6 +80,7 @@ impl Launcher {
         command
             .args(&node.arguments)
             .envs(self.environment.iter().chain(&node.environment).cloned())
+            .env("LIVEJOIN_CREATE_LOG", (!self.deploy_marker_path.try_exists()?).to_string())
             .stdin(Stdio::null());
         if let Some(log_file) = &self.log_file {
             command.stdout(log_file.try_clone()?).stderr(log_file.try_clone()?);

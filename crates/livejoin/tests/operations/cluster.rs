@@ -119,7 +119,7 @@ impl Cluster {
         let Ports { link, http, client } = &self.ports[name];
         let (role, index) = name.split_once('-').unwrap();
         let role_options = match role {
-            "log" => format!("--server-index={index} --data-dir={name}"),
+            "log" => format!("--server-index={index} --data-dir={name} --create-log"),
             "primary" => "--app=.".to_owned(),
             "engine" => "--fault-injection".to_owned(),
             _ => format!("--client-listen={}", client.get_address()),

@@ -14,8 +14,8 @@
 //! Until step 4, a voter with an empty disk has the term 0, and so has one that has lost its checkpoint or some of its journal.
 //! Two such voters may have been the only ones with some entry. They therefore wait for an operator, instead of continuing
 //! from a third that may lag. A damaged voter also gives no report, so that empty ones create no new log. If the operator
-//! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter. Empty voters also ask
-//! the learners before they create a log, and wait for an operator if one holds a log.
+//! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter. Empty voters create
+//! a log only with `may_create_log`. They ask the learners first, and wait for an operator if one holds a log.
 //!
 //! The argument needs a quorum of intact disks. If a voter gets a report from another recovering one, or is the only server, a whole
 //! quorum may have returned to older copies, which looks like any restart. Its registration then raises the restart number, so
@@ -258,6 +258,7 @@ impl Recovery {
         if !(has_all_reports
             && !self.is_awaiting_non_voters(replica)
             && self.check_data_loss(replica)
+            && self.check_log_creation(replica)
             && prepare_directory(replica)
             && self.register_process(environment, replica))
         {
@@ -311,6 +312,19 @@ impl Recovery {
             ));
         }
         false
+    }
+
+    /// Returns whether the voter may continue. Voters that start without their volumes look like those of a new cluster.
+    fn check_log_creation(&mut self, replica: &Replica) -> bool {
+        let may_continue = replica.config.may_create_log || self.has_voter_with_log(replica);
+        if !may_continue {
+            self.report_conflict(
+                "the data directories of all voters are empty: start them with their directories, \
+                 or once with --create-log to create a new, empty log"
+                    .to_owned(),
+            );
+        }
+        may_continue
     }
 
     /// Performs step 2, again if another process has superseded this one. Returns whether it is complete.

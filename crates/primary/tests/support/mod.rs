@@ -44,11 +44,15 @@ impl TestPrimary {
         let ports: Vec<_> = (0..=log_server_count).map(|_| ReservedPort::reserve(0).unwrap()).collect();
         let mut addresses: Vec<_> = ports.iter().map(|port| port.get_address().to_string()).collect();
         let (address, path) = (addresses.pop().unwrap(), directory.path().display());
-        let common = format!("--log-servers {} --cluster-secret {SECRET} --admin-token {SECRET}", addresses.join(","));
+        std::fs::write(directory.path().join("secret"), SECRET).unwrap();
+        let common = format!(
+            "--log-servers {} --cluster-secret-file {path}/secret --admin-token-file {path}/secret",
+            addresses.join(",")
+        );
         let mut nodes = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
             let arguments = format!(
-                "{common} --name log-{index} --listen {address} --server-index {index} --data-dir {path}/{index}"
+                "{common} --name log-{index} --listen {address} --server-index {index} --data-dir {path}/{index} --create-log"
             );
             nodes.push(spawn_node("log", move || {
                 block_on_local(livejoin_log::run_log_server(parse_options(&arguments)))

@@ -96,14 +96,12 @@ impl<N: Node + 'static> NodeRuntime<N> {
     /// Binds the node's sockets and adds the common metrics to `registry`. Must be called inside `block_on_local`.
     pub fn new(options: &NodeOptions, role: Role, node: N, mut registry: Registry) -> anyhow::Result<Self> {
         let tls = ServerTls::read_files(options.http_tls_certificate.as_deref(), options.http_tls_key.as_deref())?;
+        options.check_listener_encryption(options.http_listen, tls.as_ref(), "--http-tls-certificate")?;
         let (link_listener, gossip_socket) = bind_link_sockets(options.listen)?;
         let http_listener = bind_listener(options.http_listen)?;
         let (link_address, http_address) = (link_listener.local_addr()?, http_listener.local_addr()?);
         let advertised_address = resolve_advertised_address(options, link_address)?;
         tracing::info!(name = options.name, role = role.get_name(), %link_address, %http_address, "listening");
-        if tls.is_none() && options.admin_token.is_some() && !http_address.ip().is_loopback() {
-            tracing::warn!(%http_address, "without --http-tls-certificate, requests carry the admin token unencrypted");
-        }
 
         let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
         let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
