@@ -1,6 +1,6 @@
 # A16: an unannounced restore of several disks reuses versions
 
-**Fixed, except after a rewind in both histories.** It was a documented limit, and an independent model showed it.
+It was a documented limit, and an independent model showed it.
 
 **Symptom.** All nodes stop, and two or all log directories go back to older copies. Commits were lost without a sign, their versions were
 acknowledged again, and `sync` confirmed them.
@@ -19,6 +19,8 @@ detect the restore or recover the commits. It can only make new versions differ 
 4. Gateways answer `rewound` in a gap, and engines resume from the version before it. The TypeScript client
    confirmed a passed version without asking, so gateways send it the gaps. A connection at a lost version moves to the end of the gap, so
    that no `subscribed` names that version with other rows.
+5. Every fork takes at least the restart number as its timeline. With `timeline + 1`, a rewind of the restored log reused the versions of a lost rewind.
+   A failover whose intent was stored before the restart stores it again, with the same position.
 
 **Why it is safe.** Raft's rules, terms and entries are unchanged. The registry only grows, and ending an epoch is what any failover does.
 The gap is an ordinary deploy record, and positions were always allowed to be sparse. Gateways adopt a deploy before any result at or above it.
@@ -31,16 +33,15 @@ A `lag` that did not count gaps discarded more positions than a caller had compu
 
 **What remains.**
 
-- If the lost records had a rewind to `[2, 30]`, and the restored log is then rewound to a position from before the restore, both issue `[2, 31]`.
-  The primary's API prescribes those numbers after an ordinary restart, which has the same bytes, so no fix within the contract exists.
-  For the same reason, a wait for the lost timeline is not answered before the next fork. `--accept-data-loss` avoids both.
+- A wait for a lost timeline above the log's is not answered before the next fork.
 - By reading the code: a copy of running servers may hold an uncommitted record that the lost history replaced. The restored log
-  can commit it below the gap.
+  can commit it below the gap, and then confirms the replacement's version. The same bytes result from an acknowledged record and one old disk,
+  where that version must be confirmed. Only a gap at every epoch would tell them apart, which was rejected above. The fault model states it.
 - The TypeScript client of `76a3214` confirms a version that its connection has passed, without a request.
 
 **Tests.** `restored_disks` in the simulation's and the operations tests; `a version in a gap is rejected, ...` in the client's. The random
 schedules have the fault `RestoreBackupWhileStopped` and [a stricter check](F3-two-records-with-one-version.md).
-`reuse_no_version_of_a_lost_rewind` is the expected failure.
+`reuse_no_version_of_a_lost_rewind` covers step 5.
 
 Two tests expected the exact timeline of a fork that a reader requests, which is now the restart number, since the lost records may have
 timelines that the reader never saw. Two tests of damaged journals assumed that no checkpoint had just replaced the file, and now ensure it.

@@ -18,4 +18,4 @@ requests a fork above it. The gateway does not serve that log before the fork. A
 whichever timeline the lost log reached, so no choice exceeds them all. Only clients know it, and a client must not be able to force a fork. They get an
 `unknown_history` reset, which restarts the version order, and [no lost version is confirmed](N72-reused-timeline.md).
 
-**Expected failure** for what remains: `increase_the_timeline_in_a_restore_without_a_running_gateway`.
+A restore refuses a `--timeline` below the clock, so only a wrong clock remains. The fault model states it.

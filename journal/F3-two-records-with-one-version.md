@@ -6,8 +6,7 @@
 [A16](A16-restored-disks.md).
 
 **Fix.** `History::check_version_is_new` fails any seed in which two records issue one version, and an answer must not confirm a lost
-`minimum_version`. The old rule stays where the contract prescribes the version: for the LSNs of PostgreSQL, and on a timeline that a rewind starts
-after the restore.
+`minimum_version`. The old rule stays only for the LSNs of PostgreSQL, which assigns them itself.
 
 **`check_rewound`.** A review found it weaker than at `76a3214`. It accepted any version of a skipped timeline, and any version above
 the last commit before any reload of PostgreSQL. Without a restore or promotion it is now the rule of `76a3214` again. A restore of the log
@@ -16,7 +15,4 @@ Requiring a lost commit there failed 3 of 200 seeds, on versions that a source i
 
 **Tests.** The random schedules, and `refuse_rewound_for_a_skipped_timeline_without_a_restore`.
 
-**What remains, and is given up.** In both cases the product must issue the version twice. PostgreSQL assigns its LSNs itself, and after a rewind [the API prescribes the
-version](A16-restored-disks.md) from bytes that an ordinary restart has too. A check that refused them would fail correct runs.
-
-**Expected failure** for what remains: `refuse_a_record_that_issues_a_lost_version_after_a_rewind`.
+The exception for a rewind after the restore went with [A16](A16-restored-disks.md)'s fifth step: `refuse_a_record_that_issues_a_lost_version_after_a_rewind`.

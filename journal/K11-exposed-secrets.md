@@ -1,7 +1,5 @@
 # K11: tokens without TLS, secrets in the process list, and demo controls without a login
 
-**Partly fixed.**
-
 **Found by** a review of the code.
 
 **Symptom.** Every user of the machine could read the password of `up --postgres URL`, or a secret that was given as an option, in the
@@ -17,13 +15,12 @@ The demo's API requires a random token, which is the fragment of the address tha
 The search for secrets at first expected the value directly after its option, and so missed
 `--gateway-arg=--jwt-secret --engine-arg=... --gateway-arg=SECRET`. It now follows each role's arguments separately.
 
-**Still open.**
+**Second fix.** The first left an argument visible before the second `exec` and in a wrapper such as `sudo`, and only warned about plaintext.
+A non-loopback listener now needs its certificate or `--allow-plaintext`, since a node cannot tell a proxy that ends TLS from an exposed port. The four
+secrets have no argument any more: one parser takes the variable as the secret, and the option as a file. The second `exec` remains for
+`--postgres` and `--token`.
 
-- An argument is visible for the milliseconds before the second `exec`, and in a wrapper such as `sudo`. No program can prevent that.
-- A node accepts tokens without TLS. The docs of `76a3214` describe clusters that end TLS at a load balancer, and a node cannot tell
-  those from an exposed one. Refusing the address would stop them from starting, so it was not tried.
+**Tests.** `read_a_secret_from_a_file_and_refuse_it_as_an_argument`, `require_a_certificate_or_allow_plaintext_on_a_non_loopback_address`,
+`hide_the_password_in_the_arguments_of_the_supervisor`, and "refuses a request without the access token, and the page says so".
 
-**Tests.** `hide_secret_arguments_from_the_process_list`, `hide_the_password_in_the_arguments_of_the_supervisor`, and "refuses a request
-without the access token, and the page says so". The expected failure is `require_tls_for_the_admin_token_on_a_non_loopback_address`.
-
-**Cost.** One more `exec` for a command with a secret argument. The demo's page works only at the printed address.
+**Cost.** Clusters behind a proxy need one more variable. The demo's page works only at the printed address.

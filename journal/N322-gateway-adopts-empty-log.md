@@ -20,13 +20,14 @@ it changes only to a higher timeline, since a restore may have moved the log. `l
 `--accept-data-loss` gives to the log of a misconfigured machine. A restore now stores its version with the application. Without a confirmation, a gateway
 changes only to a log that was restored, later than its current one by timeline or by time, or to a log that it has served before.
 
-**Limit.** A backup that is restored elsewhere with the cluster's secret, and whose engines join the cluster, is a restore to other addresses. Gateways follow it during an outage of the log.
+**Last fix.** A backup that was restored elsewhere with the cluster's secret still counted as such a restore. Nothing in the two logs tells a drill from a move, so
+the third fix is deleted: a gateway adopts only the log that its `--log-servers` confirm.
 
 **Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` and
 `adopt_no_first_log_while_the_log_servers_are_unreachable` among the operations tests;
 `report_the_nodes_of_another_log` in `crates/monitor`; `adopt_a_first_log_only_if_the_log_servers_confirm_it` in `crates/gateway`.
-The third fix has `adopt_only_a_later_restore_during_an_outage_of_the_log` there, and
+The last fix has `keep_a_gateway_on_the_log_that_its_log_servers_confirm` and
 `refuse_the_rewound_log_of_a_misconfigured_machine_during_an_outage_of_the_log` among the operations tests.
 
 **Cost.** A starting gateway that reaches at most one of several log servers does not become ready. It needs a restart with the new list for a new database at
-other addresses, and for a restore to other addresses while two of its old log servers still run.
+other addresses, and for a restore to other addresses.

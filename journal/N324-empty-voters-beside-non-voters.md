@@ -11,9 +11,10 @@ commits. Those would be lost with the return of the volumes.
 
 **Why it is safe.** These reports can only delay a voter that has no log. They take no part in the choice of a term or of entries.
 
-**Limits.** A non-voter that does not answer within 1 s is not awaited, so that a log can be created while one is down. Three lost disks are
-outside the fault model.
+**Second fix.** Without non-voters, or while they were down, empty voters still created a log, and confirmed old versions. Their directories equal those of a new
+cluster, so only the operator knows which it is: they now wait unless they have `--create-log`. `livejoin up` decides at each start of a process, so a server that loses its
+directory under a running `up` waits too.
 
-**Test.** `lost_quorum::create_no_log_while_a_non_voter_holds_one`.
+**Tests.** `lost_quorum::create_no_log_while_a_non_voter_holds_one`, `create_no_second_log_in_the_data_directory_of_up`.
 
 **Cost.** The creation of a log takes up to 1 s longer while a non-voter is down.

@@ -135,8 +135,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A13 | fixed | [a commit of a lost timeline is confirmed](A13-lost-timeline.md) |
 | A14 | fixed | [a gateway returns to the log that a restore replaced](A14-gateway-returns-to-lost-log.md) |
 | A15 | fixed | [a primary of the replaced log stays active](A15-primary-of-lost-log.md) |
-| A16 | **partly fixed** | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
-| A17 | **partly fixed** | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
+| A16 | fixed; the lost commits are outside the fault model | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
+| A17 | fixed; the rest is outside the fault model | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
 | A18 | fixed | [primaries serve an empty database after an interrupted restore](A18-restore-interrupted-in-verification.md) |
 | A19 | fixed | [an idempotency key expires before its commit](A19-key-expires-before-commit.md) |
 | A20 | fixed | [`waitForVersion` trusts the previous connection's version](A20-wait-with-previous-connection.md) |
@@ -220,7 +220,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | K8 | **open** | [two lagging replicas of one shard stop all commits](K8-two-lagging-replicas.md) |
 | K9 | fixed | [a query that is deployed during a resume gets a reset](K9-deploy-during-a-past-read.md) |
 | K10 | fixed | [an impostor can ask for the password in clear text](K10-cleartext-password.md) |
-| K11 | **partly fixed** | [tokens without TLS, secrets in the process list, and demo controls without a login](K11-exposed-secrets.md) |
+| K11 | fixed | [tokens without TLS, secrets in the process list, and demo controls without a login](K11-exposed-secrets.md) |
 | K12 | **open** | [a stopped source keeps WAL until the disk is full](K12-unlimited-slot.md) |
 | K13 | fixed | [one-shot queries and reconnects have no rate limit](K13-admission-rate.md) |
 | K14 | **partly fixed** | [one lagging view holds its connection](K14-lagging-view.md) |
@@ -231,7 +231,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | K19 | **partly fixed** | [a change of owner or a `TRUNCATE` copies the table](K19-owner-and-rewrite.md) |
 | F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
 | F2 | fixed | [the recorder left a dead gateway sooner than the real client](F2-recorder-left-gateways-early.md) |
-| F3 | **partly fixed**, the rest **given up** | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
+| F3 | fixed | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
 | F4 | **partly fixed** | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
 | F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
 | F6 | fixed | [no regular run had whole resets or an unsynced restored disk](F6-whole-resets-and-unsynced-disks.md) |
@@ -497,7 +497,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
 | N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
 | N922 | **open** | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
-| N941 | **open** | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
+| N941 | no longer applies | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
 | N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N990 | **open** | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
