@@ -7,6 +7,6 @@ Conversely, and also before that fix, nothing is rounded for a domain over `inte
 
 **Cause.** By the code, that cast does nothing in livejoin, so its result still counts as the domain's column.
 
-**Open.** No fix was tried.
+**Fix.** A column that was cast rounds no operand, so the rule of N915 asks for a cast of the value. So it does for the other three forms.
 
-**Test.** The expected failure `round_no_value_that_is_compared_with_a_cast_to_the_base_type` in `crates/differential`.
+**Test.** `refuse_an_untyped_value_that_an_array_of_a_domain_may_round` in `sql`.

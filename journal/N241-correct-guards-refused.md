@@ -16,3 +16,5 @@ Text or jsonb is a list only if the guarded query also reads its elements, other
 `accept_a_guard_on_a_part_of_a_value_unless_the_query_reads_the_value_as_a_list`.
 
 **Cost.** A query that searches a text list by other means than its guard, such as `LIKE`, is accepted, as in the previous release.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

@@ -11,3 +11,5 @@
 **Test.** `refuse_a_one_element_guard_however_the_query_reads_the_list`.
 
 **Cost.** A correct guard of this kind may need `with`.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

@@ -11,3 +11,5 @@
 **Test.** `accept_guards_that_test_every_element_of_an_array` in `crates/sql`, and its counterpart for refusals.
 
 **Cost.** None.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

@@ -14,3 +14,5 @@ subscript is [N812](N812-guards-that-resemble-a-full-test.md).
 **Test.** `refuse_a_guard_without_a_table_that_null_satisfies` in `crates/sql`, and the refusals of guards on arrays.
 
 **Cost.** None.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

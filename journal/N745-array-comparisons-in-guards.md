@@ -13,3 +13,5 @@ left out, because they would add to a count.
 **Test.** `refuse_guards_that_one_element_of_an_array_satisfies` and `accept_guards_that_test_every_element_of_an_array` in `crates/sql`.
 
 **Cost.** None.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

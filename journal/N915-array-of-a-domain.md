@@ -8,10 +8,10 @@
 
 **Fix.** The schema's names list such columns. A literal or parameter that is compared directly with one is cast to the column's type.
 
-**Open.** The operand is not rounded if it is compared with an expression of the column, such as `coalesce`, and neither are the parameter's other uses. That needs domains
-as types of their own. The expected failure is `round_a_value_that_is_compared_with_an_expression_of_a_domain_array`.
+That missed expressions such as `coalesce(prices, prices)`, `CASE` and unions. Following the domain through each construct would repeat PostgreSQL's type
+resolution. Instead, a statement that computes with such a column is refused if it has any other untyped value that rounding could change. The message names the cast.
 
-**Tests.** `round_a_value_that_is_compared_with_an_array_of_a_domain` in `differential`, and
+**Tests.** `refuse_an_untyped_value_that_an_array_of_a_domain_may_round` in `sql`, `round_a_value_that_is_compared_with_an_array_of_a_domain` in `differential`, and
 `round_only_a_parameter_that_is_compared_with_an_array_of_a_domain` in `postgres`.
 
-**Cost.** The subscriptions of such a query get one reset.
+**Cost.** Some values that PostgreSQL would not round need a cast too.

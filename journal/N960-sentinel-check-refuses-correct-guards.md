@@ -15,3 +15,5 @@ parameter may confine the query (N812). A comment that starts with `access` must
 `accept_a_guard_that_skips_only_the_elements_which_a_claim_excludes_from_the_query` in `sql`.
 
 **Cost.** A sentinel in a guard with a join, a subquery or a second parameter is accepted, as in the previous release.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

@@ -15,3 +15,5 @@ counts as a limit on the outer rows.
 **Test.** `accept_a_test_of_every_element_beside_a_sound_alternative` in `sql`.
 
 **Cost.** Some weak alternatives are accepted again, and listed under N812.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

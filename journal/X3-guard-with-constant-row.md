@@ -6,7 +6,7 @@
 
 **Cause.** The check reused the optimizer's `is_never_empty`, which stops at unions, groupings, limits and filters.
 
-**Fix.** `guard_rows.rs` follows every operator, and also recognizes conditions that always hold, such as `count(*) >= 0` and
+**Fix.** `guard/rows.rs` follows every operator, and also recognizes conditions that always hold, such as `count(*) >= 0` and
 `EXISTS (SELECT count(*) ...)`. The same mistake with a `FROM` clause, `SELECT is_admin FROM users WHERE id = :jwt_sub`, is
 refused too: a guard may select only booleans if one of them is known to be true. The general question is undecidable, so the
 analysis is not complete.

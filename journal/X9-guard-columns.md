@@ -16,3 +16,5 @@ guard in `check`, which would stop deployed applications.
 guard of the gateway's test application now selects constants, because other tests subscribe to it.
 
 **Cost.** An application whose clients read a guard's columns has to repeat the statement under another name.
+
+**Replaced** by [guards that are safe by construction](guards.md), with their tests.

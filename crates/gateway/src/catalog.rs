@@ -42,7 +42,8 @@ pub(crate) struct PreparedQuery {
 pub(crate) struct Binding {
     pub query: Arc<PreparedQuery>,
     pub view: ViewSpec,
-    pub guard: Option<ViewSpec>,
+    /// The views of the guard that must all have a row: one for the client's values, and one per guarded element.
+    pub guards: Vec<ViewSpec>,
 }
 
 pub(crate) struct Catalog {
@@ -86,11 +87,6 @@ impl Catalog {
     pub fn bind_query(&self, name: &str, params: &Params, claims: &JsonObject) -> Result<Binding, ClientError> {
         let query =
             self.application.get_query(name).map_err(|error| ClientError::new(error_code::UNKNOWN_QUERY, error))?;
-        if self.application.is_guard_only(query) {
-            let message =
-                format!("query \"{name}\" is a guard that selects more than constants, so clients cannot run it");
-            return Err(ClientError::new(error_code::UNKNOWN_QUERY, message));
-        }
         let params = &params.split_members().ok_or_else(|| {
             ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object whose names are valid Unicode")
         })?;
@@ -99,14 +95,11 @@ impl Catalog {
         let guard_parameters = query.bind_guard_parameters(params, claims).map_err(convert_error)?;
         let prepared_query = self.prepared_queries[&query.name].clone();
         let is_waiting = prepared_query.table_wait.is_some();
+        let create_guard_spec = |row| Some(create_view_spec(query.guard.as_ref()?, row, is_waiting));
         Ok(Binding {
             query: prepared_query,
             view: create_view_spec(query, parameters, is_waiting),
-            guard: query
-                .guard
-                .as_ref()
-                .zip(guard_parameters)
-                .map(|(guard, row)| create_view_spec(guard, row, is_waiting)),
+            guards: guard_parameters.into_iter().filter_map(create_guard_spec).collect(),
         })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use livejoin_data::{
     Column, DataType, Expr, PartitionId, Row, Schema, StreamId, Table, TableId, UnsupportedObject, get_partition,
 };
-use livejoin_sql::{Application, ApplicationSource, find_row_security_problem};
+use livejoin_sql::{Application, ApplicationSource, find_row_security_problem, list_unrestricted_queries};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{Catalog, CatalogColumn, CatalogTable, Publication};
@@ -86,6 +86,8 @@ impl Mapping {
         let application = Application::compile_each_query(Arc::new(schema.clone()), &source.queries_sql)?;
         let queries = application.list_queries().iter();
         let used_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
+        let unrestricted_queries = list_unrestricted_queries(source, &application)?.into_iter();
+        schema.query_refusals.extend(unrestricted_queries.map(|(name, error)| (name, error.message)));
         // A standby follows every stream of the schema, so an unused table gets only one.
         for table in schema.tables.iter_mut().filter(|table| !used_ids.contains(&table.id)) {
             table.partition_column = None;
@@ -145,12 +147,13 @@ impl Mapping {
             .expect("the queries were split before")
     }
 
-    /// Sets `Schema::query_refusals`. The tables of those queries stay replicated.
+    /// Extends `Schema::query_refusals`. The tables of those queries stay replicated.
     pub fn refuse_queries(self: Arc<Self>, query_refusals: BTreeMap<String, String>) -> Arc<Self> {
         if query_refusals.is_empty() {
             return self;
         }
-        let schema = Schema { query_refusals, ..Schema::clone(self.application.get_schema()) };
+        let mut schema = Schema::clone(self.application.get_schema());
+        schema.query_refusals.extend(query_refusals);
         Arc::new(Self { application: Arc::new(self.compile_application(schema)), ..Self::clone(&self) })
     }
 

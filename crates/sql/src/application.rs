@@ -7,15 +7,14 @@ use livejoin_data::{Schema, TableId};
 use livejoin_progress::PositionGaps;
 use serde::{Deserialize, Serialize};
 
-use crate::binder::COLLATION_MISMATCH_TEXT;
+use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
 use crate::collation_names::define_system_collations;
-use crate::constant_columns::selects_only_constants;
 use crate::deploy_history::DeployHistory;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
-use crate::guard::check_guard;
+use crate::guard::{apply_guard, check_guard_form};
 use crate::query::Query;
 use crate::query_file::{QueryText, split_queries};
-use crate::row_security::find_row_security_problem;
+use crate::row_security::{find_row_security_problem, list_unrestricted_queries};
 use crate::schema_file::{SchemaFile, build_schema};
 use crate::source::{
     ApplicationSource, CONFIG_FILE_NAME, Partitioning, QUERIES_FILE_NAME, SCHEMA_FILE_NAME, parse_config,
@@ -154,6 +153,7 @@ impl Application {
                 )));
             }
         }
+        errors.extend(list_unrestricted_queries(source, &application)?.into_values());
         CompileError::check_none(errors)?;
         Ok(Self { warnings, row_security_table_names: file.row_security_tables.into_keys().collect(), ..application })
     }
@@ -171,9 +171,10 @@ impl Application {
         let attach_queries = |error: SqlError| error.attach_source(QUERIES_FILE_NAME, queries_sql);
         let texts = split_queries(queries_sql).map_err(attach_queries)?;
         add_library_zones(&mut schema, queries_sql);
+        let guard_names = texts.iter().filter_map(|text| Some(text.guard.as_ref()?.0.clone())).collect();
         let mut queries = Vec::new();
         let mut refused_queries = Vec::new();
-        for (text, result) in texts.iter().zip(compile_query_texts(&schema, &texts)) {
+        for (text, result) in texts.iter().zip(compile_query_texts(&schema, &texts, &guard_names)) {
             match result {
                 Ok(query) => queries.push(Arc::new(query)),
                 Err(error) => {
@@ -187,7 +188,7 @@ impl Application {
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
             queries_by_fingerprint: queries.iter().map(|query| (query.fingerprint, query.clone())).collect(),
-            guard_names: texts.iter().filter_map(|text| Some(text.guard.as_ref()?.0.clone())).collect(),
+            guard_names,
             reads_clock: queries.iter().any(|query| query.plan.reads_clock()),
             queries,
             refused_queries,
@@ -282,12 +283,6 @@ impl Application {
         self.guard_names.contains(&query.name)
     }
 
-    /// Returns whether clients may not run `query`. A guard is written for whether it has a row, so its select list was
-    /// not chosen for clients to read.
-    pub fn is_guard_only(&self, query: &Query) -> bool {
-        self.is_guard(query) && !selects_only_constants(&query.plan)
-    }
-
     pub fn get_query_by_fingerprint(&self, fingerprint: u64) -> Option<&Arc<Query>> {
         self.queries_by_fingerprint.get(&fingerprint)
     }
@@ -311,13 +306,18 @@ fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Partitioni
 }
 
 /// Returns one result per text. A query whose guard does not compile has the guard's error.
-fn compile_query_texts(schema: &Schema, texts: &[QueryText]) -> Vec<Result<Query>> {
+fn compile_query_texts(schema: &Schema, texts: &[QueryText], guard_names: &BTreeSet<String>) -> Vec<Result<Query>> {
     let user_types = collect_enum_types(schema);
     let compile_text = |text: &QueryText| {
         if let Some(cause) = schema.query_refusals.get(&text.name) {
             bail!(text.location, "{cause}");
         }
-        Query::compile(schema, &user_types, text)
+        let query = Query::compile(schema, &user_types, text)?;
+        // The guard itself is refused too, since its select list was not chosen for clients to read.
+        if guard_names.contains(&text.name) && text.guard.is_none() {
+            check_guard_form(&query, text.location)?;
+        }
+        Ok(query)
     };
     let queries: Vec<Result<Query>> = texts.iter().map(compile_text).collect();
     let attach_guard = |(text, query): (&QueryText, &Result<Query>)| {
@@ -331,8 +331,8 @@ fn compile_query_texts(schema: &Schema, texts: &[QueryText]) -> Vec<Result<Query
             bail!(*location, "query \"{name}\" cannot be a guard, because it has a guard of its own");
         }
         let guard = queries[index].clone()?;
-        check_guard(&query, &guard, &text.declared_guard_parameters, *location)?;
-        Ok(query.attach_guard(guard))
+        let statement = bind_statement(schema, &user_types, &text.tokens)?;
+        apply_guard(query, &statement.block, guard, &text.declared_guard_parameters, *location)
     };
     texts.iter().zip(&queries).map(attach_guard).collect()
 }

@@ -27,6 +27,9 @@ pub(crate) const RECURSION_NESTING_MAX: usize = 3;
 /// The encoded parameters of one view, which gateways and engines keep. Twice the size limit of a client's message.
 pub(crate) const PARAMETER_BYTES_MAX: usize = 512 << 10;
 
+/// The distinct elements of a guarded array, or their combinations for several arrays. Each takes one view of the guard.
+pub(crate) const GUARDED_ELEMENT_COUNT_MAX: usize = 256;
+
 pub(crate) fn create_nesting_error(location: Location) -> SqlError {
     SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))
 }

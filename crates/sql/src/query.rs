@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::binder::{BoundStatement, bind_statement};
 use crate::error::{Result, abbreviate_text, format_suggestion};
-use crate::limits::PARAMETER_BYTES_MAX;
+use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
 use crate::optimizer::build_plan;
 use crate::plan::{Plan, Scalar, Variable};
 use crate::query_file::QueryText;
@@ -46,6 +46,8 @@ pub struct Query {
     pub columns: Vec<ResultColumn>,
     /// A query of the same application that must return a row. It has no guard of its own.
     pub guard: Option<Arc<Query>>,
+    /// The indexes of the guard's array parameters for each element of which it must return a row too.
+    pub(crate) guard_array_indexes: Vec<usize>,
     pub plan: Plan,
     /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
@@ -85,6 +87,11 @@ pub enum ParameterError {
          {PARAMETER_BYTES_MAX} bytes; a number such as 1e300 counts with all its digits"
     )]
     TooLarge { name: String, byte_count: usize },
+    #[error(
+        "with parameter \"{name}\", the guard has {element_count} distinct elements or combinations of elements to \
+         check, which exceeds the limit of {GUARDED_ELEMENT_COUNT_MAX}"
+    )]
+    TooManyElements { name: String, element_count: usize },
 }
 
 impl Query {
@@ -121,6 +128,7 @@ impl Query {
             parameters: plan.parameters.iter().map(build_parameter).collect(),
             columns: names.into_iter().zip(&plan.output).map(build_column).collect(),
             guard: None,
+            guard_array_indexes: Vec::new(),
             plan,
             partition_value,
             partition_count: schema.partition_count,
@@ -142,7 +150,7 @@ impl Query {
         xxh3_64(format!("{}\0{}", self.name, String::from_iter(parameters.chain(columns))).as_bytes())
     }
 
-    /// `guard` must have passed [`crate::guard::check_guard`].
+    /// Only for [`crate::guard::apply_guard`], which checks the pair.
     pub(crate) fn attach_guard(mut self, guard: Self) -> Self {
         self.fingerprint = xxh3_64([self.fingerprint, guard.fingerprint].map(u64::to_le_bytes).as_flattened());
         self.guard = Some(Arc::new(guard));
@@ -252,16 +260,11 @@ impl Query {
         }
     }
 
-    /// Returns the guard's encoded parameter row for the same arguments, or `None` without a guard.
-    pub fn bind_guard_parameters(
+    pub(crate) fn encode_parameters(
         &self,
         params: &JsonObject,
         claims: &JsonObject,
-    ) -> Result<Option<Vec<u8>>, ParameterError> {
-        self.guard.as_ref().map(|guard| guard.encode_parameters(params, claims)).transpose()
-    }
-
-    fn encode_parameters(&self, params: &JsonObject, claims: &JsonObject) -> Result<Vec<u8>, ParameterError> {
+    ) -> Result<Vec<u8>, ParameterError> {
         let (mut row, arena) = (Vec::new(), Bump::new());
         for Parameter { name, data_type, claim } in &self.parameters {
             let json = match claim {

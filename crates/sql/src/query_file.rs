@@ -9,6 +9,9 @@ use crate::error::{Result, SqlError, bail};
 use crate::query::has_claim_prefix;
 use crate::tokens::tokenize_text;
 
+/// After `-- allow:`, states that a query needs no claim and no guard, unless a query has this name.
+const PUBLIC_KEYWORD: &str = "public";
+
 pub(crate) struct QueryText {
     pub name: String,
     pub location: Location,
@@ -16,6 +19,8 @@ pub(crate) struct QueryText {
     pub guard: Option<(String, Location)>,
     /// The names after `-- allow: NAME with`: parameters that the guard may test independently of this query.
     pub declared_guard_parameters: Vec<String>,
+    /// Whether the query has `-- allow: public`.
+    pub is_public: bool,
     /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
     pub tokens: Vec<TokenWithSpan>,
     /// Refuses this query alone, so that the other queries of a stored application still compile.
@@ -58,7 +63,11 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
         comments.push(Comment { text: normalize_comment(comment), location, query_indexes, error });
     }
     refuse_malformed_annotations(&mut queries, comments);
+    let has_public_keyword = queries.iter().all(|query| query.name != PUBLIC_KEYWORD);
     for query in &mut queries {
+        if has_public_keyword && query.declared_guard_parameters.is_empty() {
+            query.is_public = query.guard.take_if(|(name, _)| name == PUBLIC_KEYWORD).is_some();
+        }
         query.tokens.pop_if(|token| token.token == Token::SemiColon);
         if query.tokens.is_empty() {
             query.error = Some(SqlError::new(query.location, format!("query \"{}\" has no statement", query.name)));
@@ -107,8 +116,8 @@ fn apply_annotation(
             if let Some(other) = queries.iter().find(|query| query.name == name) {
                 bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
             }
-            let (guard, declared_guard_parameters, tokens, error) = Default::default();
-            queries.push(QueryText { name, location, guard, declared_guard_parameters, tokens, error });
+            let (guard, declared_guard_parameters, is_public, tokens, error) = Default::default();
+            queries.push(QueryText { name, location, guard, declared_guard_parameters, is_public, tokens, error });
         }
         Some(Annotation::Allow { name, parameters }) => {
             let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty()) else {
@@ -169,7 +178,7 @@ impl QueryText {
         selects_constant && self.tokens.iter().any(|token| matches!(token.token, Token::Placeholder(_)))
     }
 
-    fn reads_claim(&self) -> bool {
+    pub fn reads_claim(&self) -> bool {
         let is_claim =
             |token: &Token| matches!(token, Token::Placeholder(name) if has_claim_prefix(name.trim_start_matches(':')));
         self.tokens.iter().any(|token| is_claim(&token.token))

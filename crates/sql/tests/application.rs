@@ -38,7 +38,7 @@ fn bind_a_query_and_its_guard_from_the_same_arguments() {
     let claims = convert_object(json!({"team": 7, "exp": 1}));
     let row = query.bind_parameters(&params, &claims).unwrap();
     assert_eq!(row, encode_row([7, 9_007_199_254_740_993].map(Datum::Integer)));
-    assert_eq!(query.bind_guard_parameters(&params, &claims), Ok(Some(encode_row([8, 7].map(Datum::Integer)))));
+    assert_eq!(query.bind_guard_parameters(&params, &claims), Ok(vec![encode_row([8, 7].map(Datum::Integer))]));
 
     let partition = query.get_partition(&row);
     assert_eq!(partition, application.get_schema().get_partition(Datum::Integer(7)));
@@ -230,10 +230,10 @@ fn accept_only_guards_that_test_the_values_which_the_query_reads() {
     let by_optional_id = &format!("SELECT 1 FROM issues WHERE {optional_id} AND team_id = :jwt_team");
     let by_absent_ban = "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = :id AND team_id <> :jwt_team)";
     for (condition, annotation, guard, expected_error) in [
-        (optional_id, ": guard", by_optional_id.as_str(), Some("may pass if \"id\" is NULL")),
-        ("id = coalesce(:id::bigint, id)", ": guard", by_absent_ban, Some("may pass if \"id\" is NULL")),
+        (optional_id, ": guard", by_optional_id.as_str(), Some("only as a key")),
+        ("id = coalesce(:id::bigint, id)", ": guard", by_absent_ban, Some("only as a key")),
         (optional_id, ": guard with :id", by_optional_id, None),
-        (optional_id, ": guard", by_id, None),
+        (optional_id, ": guard", by_id, Some("only as a key")),
         ("id = :id", ": guard", by_optional_id, None),
         ("id = :id", ": guard", by_id, None),
         ("team_id = :id", ": guard", by_id, None),
@@ -250,7 +250,7 @@ fn accept_only_guards_that_test_the_values_which_the_query_reads() {
         ("id = :id", " guard with :secret", by_secret, Some("needs a colon")),
         ("id = :id", ": guard\n-- guard: other", by_id, Some("did you mean \"allow\"")),
         ("title = :id", ": guard with :id", by_id, Some("has type text here, but bigint in the guard")),
-        ("id = ANY(:ids)", ": guard", by_any_id, Some("may pass if one element of \"ids\" matches")),
+        ("id = ANY(:ids)", ": guard", by_any_id, None),
         ("id = ANY(:ids)", ": guard with :ids", by_any_id, None),
         ("id = ANY(:ids)", ": guard", by_every_id, None),
         ("id = ANY(:ids)", ": guard", by_no_foreign_id, None),
@@ -266,184 +266,6 @@ fn accept_only_guards_that_test_the_values_which_the_query_reads() {
     }
 }
 
-/// Returns the refusal of `guard` for a query that reads the issues in `:ids`. In `guard`, `$own` stands for those
-/// that the token's team owns, and `$foreign` for the others.
-fn find_array_guard_error(guard: &str) -> Option<String> {
-    let guard = guard.replace("$own", "FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team");
-    let guard = guard.replace("$foreign", "FROM issues WHERE id = ANY(:ids) AND team_id <> :jwt_team");
-    let queries = format!(
-        "-- name: guard\n{guard};\n-- name: result\n-- allow: guard\nSELECT title FROM issues WHERE id = ANY(:ids)"
-    );
-    compile_files(SCHEMA, &queries, None).err().map(|error| error.message)
-}
-
-#[test]
-fn refuse_guards_that_one_element_of_an_array_satisfies() {
-    let guards = [
-        "SELECT DISTINCT team_id $own",
-        "SELECT DISTINCT ON (title) id $own",
-        "SELECT title $own GROUP BY title",
-        "SELECT title, count(*) $own GROUP BY title",
-        "SELECT count(*) OVER () $own",
-        "SELECT 1 FROM (SELECT rank() OVER (ORDER BY title) $own) ranked WHERE rank = 1",
-        "SELECT title $own UNION SELECT title $own",
-        "SELECT 1 $own HAVING count(*) > 0",
-        "SELECT 1 $own HAVING count(*) = 1",
-        "SELECT 1 $own HAVING count(*) BETWEEN 1 AND 10",
-        "SELECT 1 $own HAVING count(*) <= cardinality(:ids)",
-        "SELECT 1 $own HAVING count(*) <> cardinality(:ids)",
-        "SELECT 1 $own GROUP BY title HAVING count(body) = 0",
-        "SELECT 1 $own HAVING min(id) > 0",
-        "SELECT 1 $own HAVING array_agg(id) <@ :ids",
-        "SELECT 1 WHERE ARRAY[(:ids::bigint[])[1]] <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE ARRAY[(:ids::bigint[])[1]] = :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] >= :jwt_ids::bigint[]",
-        "SELECT 1 WHERE NOT :ids::bigint[] < :jwt_ids::bigint[]",
-        "SELECT 1 $own HAVING array_agg(id) >= :ids",
-        "SELECT 1 WHERE CASE WHEN :ids::bigint[] = '{}' THEN true ELSE EXISTS (SELECT $own) END",
-        "SELECT 1 WHERE :ids::bigint[] @> :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] && :jwt_ids::bigint[]",
-        "SELECT 1 WHERE NOT :ids::bigint[] <@ :jwt_banned_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] OR :ids && :jwt_ids",
-        "SELECT cardinality(:ids) $own",
-        "SELECT 1 $own AND cardinality(:ids) <= 100",
-        "SELECT 1 $own OR cardinality(:ids) = 0",
-        "SELECT 1 $own OR :ids IS NULL",
-        "SELECT 1 $own OR NOT EXISTS (SELECT $foreign)",
-        "SELECT 1 $own AND NOT EXISTS (SELECT FROM teams WHERE id = :jwt_banned_team)",
-        "SELECT 1 WHERE EXISTS (SELECT $own)",
-        "SELECT 1 WHERE NOT NOT EXISTS (SELECT $own)",
-        "SELECT 1 WHERE EXISTS (SELECT $own) OR :jwt_is_admin",
-        "SELECT 1 FROM teams WHERE id IN (SELECT team_id $own)",
-        "SELECT 1 FROM issues HAVING bool_or(id = ANY(:ids) AND team_id = :jwt_team)",
-        "SELECT t.id FROM (SELECT team_id $own) i LEFT JOIN teams t ON t.id = i.team_id",
-        "SELECT 1 FROM issues WHERE id = ANY(CAST(:ids AS bigint[])) AND team_id = :jwt_team",
-    ];
-    let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
-    let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
-    assert_eq!(Vec::from_iter(outcomes), []);
-}
-
-#[test]
-fn refuse_guards_that_only_resemble_a_test_of_every_element() {
-    let guards = [
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (:ids::bigint[])[1] = ANY(:jwt_ids::bigint[])",
-        "SELECT 1 WHERE :ids::bigint[] = array_remove(:ids, NULL) AND :ids && :jwt_ids::bigint[]",
-        "SELECT 1 $own HAVING array_agg(id) = ARRAY[(:ids)[1]]",
-        "SELECT 1 $own HAVING count(*) >= least(cardinality(:ids), 1)",
-        "SELECT 1 $own HAVING count(*) = count(DISTINCT id)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM (SELECT team_id FROM issues WHERE id = ANY(:ids) ORDER BY id LIMIT 1) i
-         WHERE team_id <> :jwt_team)",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' UNION SELECT 1 FROM issues WHERE id = (:ids)[1] AND team_id = :jwt_team",
-        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] OR array_position(:ids, :jwt_id) > 0",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (:ids)[1] > 0 AND EXISTS (SELECT $own)",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR EXISTS (SELECT $own OFFSET 1)",
-        "SELECT 1 WHERE EXISTS (SELECT $own) OR (SELECT title FROM issues WHERE id = :jwt_id) = 'admin'",
-        "SELECT 1 WHERE coalesce((:ids::bigint[])[1] = ANY(:jwt_ids::bigint[]), :ids = '{}')",
-        "SELECT 1 WHERE CASE WHEN :ids::bigint[] = '{}' THEN true ELSE (:ids)[1] = ANY(:jwt_ids::bigint[]) END",
-        "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || :ids)",
-        "SELECT 1 WHERE NOT ARRAY[(:ids::bigint[])[1]] && :jwt_banned_ids::bigint[]",
-        "SELECT 1 $own AND :ids <@ :ids",
-        "SELECT 1 WHERE coalesce(:jwt_id::bigint = ANY(:ids), :ids = '{}')",
-        "SELECT 1 $own GROUP BY title HAVING count(*) > 0 OR count(*) = cardinality(:ids)",
-        "SELECT 1 $own HAVING count(*) >= cardinality(:ids) - 1",
-        "SELECT 1 $own HAVING count(*) >= cardinality(:ids) / 2",
-        "SELECT 1 $own HAVING count(*) = least(cardinality(:ids), 100)",
-        "SELECT 1 $own HAVING count(*) = array_lower(:ids, 1)",
-        "SELECT 1 $own HAVING count(*) = (:ids)[1]",
-        "SELECT 1 $own HAVING count(*) = count(*) FILTER (WHERE title = 'open')",
-        "SELECT 1 $own HAVING bool_and(title = 'open')",
-        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(title) $own)",
-        "SELECT 1 WHERE (SELECT count(*) $own) <= (SELECT count(*) FROM issues WHERE id = ANY(:ids))",
-        "SELECT 1 FROM issues i JOIN issues j ON j.team_id = i.team_id AND j.title = :jwt_sub WHERE i.id = ANY(:ids)
-         HAVING count(*) = count(DISTINCT i.id)",
-        "SELECT 1 FROM (SELECT team_id FROM issues WHERE id = ANY(:ids) LIMIT 10) i HAVING bool_and(team_id = :jwt_team)",
-        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(*) FROM (SELECT FROM issues WHERE id = ANY(:ids) LIMIT 2) i)",
-        "SELECT 1 WHERE :jwt_team::integer = ALL (SELECT team_id FROM issues WHERE id = ANY(:ids) ORDER BY id LIMIT 1)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign OFFSET 1)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign AND id = (:ids)[1])",
-    ];
-    let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
-    let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
-    assert_eq!(Vec::from_iter(outcomes), []);
-}
-
-#[test]
-#[should_panic(expected = "N812: 3 guards with an alternative that one element satisfies are accepted")]
-fn refuse_an_alternative_that_compares_the_value_of_one_row() {
-    let guards = [
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT max(id) $own) > 5",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (SELECT title $own LIMIT 1) = 'open'",
-        "SELECT 1 WHERE CASE WHEN (SELECT max(id) $own) IS NOT NULL THEN true ELSE :ids <@ :jwt_ids::bigint[] END",
-    ];
-    let guard_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
-    assert!(guard_count == 0, "N812: {guard_count} guards with an alternative that one element satisfies are accepted");
-}
-
-#[test]
-#[should_panic(
-    expected = "N812, N1012: 4 guards with an expression of the array that one element satisfies are accepted"
-)]
-fn refuse_an_array_expression_that_one_element_satisfies() {
-    let guards = [
-        "SELECT 1 WHERE array_remove(:ids::bigint[], :jwt_id) <> :ids OR :ids <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE CASE WHEN array_remove(:ids::bigint[], :jwt_id) <> :ids THEN true
-        ELSE :ids <@ :jwt_ids::bigint[] END",
-        "SELECT 1 WHERE CASE WHEN array_position(:ids::bigint[], :jwt_id) IS NOT NULL THEN true
-        ELSE :ids <@ :jwt_ids::bigint[] END",
-        "SELECT 1 $own AND (:ids::bigint[] || 0::bigint) <@ ARRAY(SELECT id FROM issues)",
-    ];
-    let guard_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
-    assert!(
-        guard_count == 0,
-        "N812, N1012: {guard_count} guards with an expression of the array that one element satisfies are accepted"
-    );
-}
-
-#[test]
-#[should_panic(expected = "N812: a claim in the select list exempts a guard that tests only the client's rows")]
-fn refuse_a_test_of_own_rows_if_the_query_only_selects_a_claim() {
-    let queries = "-- name: guard
-        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL) IS TRUE;
-        -- name: result\n-- allow: guard
-        SELECT title, team_id = :jwt_team AS is_own FROM issues WHERE id = ANY(:ids)";
-    let is_refused = compile_files(SCHEMA, queries, None).is_err();
-    assert!(is_refused, "N812: a claim in the select list exempts a guard that tests only the client's rows");
-}
-
-#[test]
-fn accept_a_test_of_every_element_beside_a_sound_alternative() {
-    let full_tests = [
-        ":ids::bigint[] <@ :jwt_ids::bigint[]",
-        "NOT EXISTS (SELECT $foreign)",
-        "(SELECT count(*) $own) = cardinality(:ids)",
-        "(SELECT count(*) $own) = CASE WHEN :ids = '{}' THEN 0 ELSE array_length(:ids, 1) END",
-        "(SELECT count(*) $own) = array_upper(:ids, 1) - array_lower(:ids, 1) + 1",
-    ];
-    let alternatives = [
-        "(SELECT title FROM issues WHERE id = :jwt_id) = 'admin'",
-        "(SELECT title FROM issues WHERE team_id = :jwt_team) = 'admin'",
-        "(SELECT title::boolean FROM issues WHERE team_id = :jwt_team LIMIT 1)",
-        "(SELECT min(team_id) = :jwt_team AND max(team_id) = :jwt_team FROM issues WHERE id = ANY(:ids::bigint[]))",
-        "(SELECT id $foreign LIMIT 1) IS NULL",
-        "cardinality(:ids::bigint[]) = 1 AND (:ids)[1] = :jwt_id",
-        "to_jsonb(:ids::bigint[]) <@ :jwt_list::jsonb",
-    ];
-    let mut errors = Vec::new();
-    for full_test in full_tests {
-        for alternative in alternatives {
-            let conditions = [
-                format!("{full_test} OR {alternative}"),
-                format!("{alternative} OR {full_test}"),
-                format!("CASE WHEN {full_test} THEN true ELSE {alternative} END"),
-            ];
-            let guards = conditions.map(|condition| format!("SELECT 1 WHERE {condition}"));
-            errors.extend(guards.into_iter().filter_map(|guard| Some((find_array_guard_error(&guard)?, guard))));
-        }
-    }
-    assert_eq!(errors, []);
-}
-
 /// A second scan would lack the key or the early stop of the first, and read all rows for each outer row.
 #[test]
 fn scan_the_table_of_a_fallible_nested_subquery_once() {
@@ -457,120 +279,6 @@ fn scan_the_table_of_a_fallible_nested_subquery_once() {
         let explanation = application.get_query("result").unwrap().explain(application.get_schema());
         assert_eq!(explanation.matches("Scan issues inner_issue").count(), 1, "{explanation}");
     }
-}
-
-#[test]
-fn accept_a_guard_that_skips_only_the_elements_which_a_claim_excludes_from_the_query() {
-    let queries = "-- name: guard
-        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL);
-        -- name: result\n-- allow: guard
-        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team";
-    compile_files(SCHEMA, queries, None).unwrap();
-    let queries = "-- name: guard
-        SELECT 1 FROM issues i JOIN issues j ON j.team_id = i.team_id AND j.title = :jwt_sub
-        WHERE i.id = ANY(:ids) AND i.team_id = :team_id HAVING bool_and(i.body IS NULL);
-        -- name: result\n-- allow: guard
-        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id = :team_id";
-    compile_files(SCHEMA, queries, None).unwrap();
-    let queries = "-- name: guard
-        SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team HAVING bool_and(body IS NULL);
-        -- name: result\n-- allow: guard
-        SELECT title FROM issues WHERE id = ANY(:ids) AND team_id BETWEEN :jwt_team AND :jwt_team";
-    compile_files(SCHEMA, queries, None).unwrap();
-}
-
-#[test]
-fn accept_guards_that_test_every_element_of_an_array() {
-    let guards = [
-        "SELECT 1 $own HAVING count(DISTINCT id) = cardinality(:ids)",
-        "SELECT 1 $own HAVING cardinality(:ids) <= count(*)",
-        "SELECT 1 $own HAVING count(*) > 0 AND NOT count(*) < cardinality(:ids)",
-        "SELECT 1 $own GROUP BY title HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 $own HAVING array_agg(id ORDER BY id) = :ids",
-        "SELECT 1 $own HAVING array_agg(id) @> :ids",
-        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] = :jwt_ids::bigint[]",
-        "SELECT 1 WHERE NOT :ids::bigint[] <> :jwt_ids::bigint[]",
-        "SELECT 1 WHERE array_remove(:ids::bigint[], NULL) <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] <@ ARRAY(SELECT id FROM issues WHERE team_id = :jwt_team)",
-        "SELECT 1 WHERE (SELECT count(*) $own) = cardinality(:ids) OR :jwt_is_admin",
-        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(*) FROM issues WHERE id = ANY(:ids))",
-        "SELECT 1 FROM (SELECT count(*) OVER () $own) counted WHERE count = cardinality(:ids)",
-        "SELECT 1 FROM issues JOIN teams t ON t.id = team_id AND t.id = :jwt_team WHERE issues.id = ANY(:ids)
-         HAVING count(DISTINCT issues.id) = cardinality(:ids)",
-        "SELECT 1 FROM issues WHERE team_id = :jwt_team
-         HAVING count(*) FILTER (WHERE id = ANY(:ids)) = cardinality(:ids)",
-        "SELECT 1 FROM teams t WHERE id = :jwt_team
-         AND (SELECT count(*) FROM issues WHERE team_id = t.id AND id = ANY(:ids)) = cardinality(:ids)",
-        "SELECT 1 FROM teams t JOIN issues i ON i.team_id = t.id WHERE i.id = ANY(:ids) AND t.id = :jwt_team
-         GROUP BY t.id HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 FROM (SELECT DISTINCT id $own) owned HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign)",
-        "SELECT 1 $own AND NOT EXISTS (SELECT $foreign)",
-        "SELECT 1 $foreign HAVING count(*) = 0",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team)",
-        "SELECT 1 WHERE :jwt_team::integer = ALL (SELECT team_id FROM issues WHERE id = ANY(:ids))",
-        "SELECT 1 FROM issues WHERE id = ALL(:ids) AND team_id = :jwt_team",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i WHERE id = ANY(:ids)
-         AND NOT EXISTS (SELECT FROM teams WHERE id = i.team_id AND id = :jwt_team))",
-        "SELECT 1 WHERE array_remove(:ids::bigint[], 0) = :jwt_ids::bigint[]",
-        "SELECT 1 WHERE array_remove(:ids::bigint[], :jwt_id) <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] <@ (:jwt_ids::bigint[] || 0::bigint)",
-        "SELECT 1 WHERE (:ids::bigint[] || 1::bigint) <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE NOT (:ids::bigint[] || 1::bigint) && :jwt_banned_ids::bigint[]",
-        "SELECT 1 WHERE coalesce(:ids::bigint[], :jwt_ids::bigint[]) <@ :jwt_ids",
-        "SELECT 1 WHERE :ids::bigint[] IS NOT DISTINCT FROM :jwt_ids::bigint[]",
-        "SELECT 1 WHERE (:ids::bigint[] <@ :jwt_ids::bigint[]) IS TRUE",
-        "SELECT 1 WHERE :ids::bigint[] = '{}' OR cardinality(:ids) = 0 OR :ids <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE array_length(:ids::bigint[], 1) IS NULL OR :ids <@ :jwt_ids::bigint[]",
-        "SELECT 1 WHERE :ids::bigint[] <@ :jwt_ids::bigint[] AND :ids = array_remove(:ids, NULL) AND (:ids)[1] > 0",
-        "SELECT 1 WHERE CASE WHEN :jwt_is_admin THEN true ELSE :ids::bigint[] <@ :jwt_ids::bigint[] END",
-        "SELECT 1 WHERE CASE WHEN :ids::bigint[] <@ :jwt_ids::bigint[] THEN true ELSE :jwt_is_admin END",
-        "SELECT 1 WHERE CASE WHEN EXISTS (SELECT $foreign) THEN false ELSE true END",
-        "SELECT 1 WHERE :jwt_is_admin UNION SELECT 1 $own HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 $own HAVING count(*) = coalesce(array_length(:ids, 1), 0)",
-        "SELECT 1 $own HAVING count(*) = greatest(cardinality(:ids), 1)",
-        "SELECT 1 WHERE (SELECT count(*) $own GROUP BY title ORDER BY 1 DESC LIMIT 1) = cardinality(:ids)",
-        "SELECT 1 $own HAVING count(*) = 2 * cardinality(:ids)",
-        "SELECT 1 $own HAVING count(*) = cardinality(array_remove(:ids, NULL))",
-        "SELECT 1 $own HAVING count(*) = CASE WHEN cardinality(:ids) = 0 THEN 1 ELSE cardinality(:ids) END",
-        "SELECT 1 $own HAVING cardinality(array_agg(id)) = cardinality(:ids)",
-        "SELECT 1 $own HAVING sum(team_id / team_id) = cardinality(:ids) LIMIT 1",
-        "SELECT 1 $own AND title::integer > 0 HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 FROM (SELECT id $own ORDER BY id LIMIT 100) i HAVING count(*) = cardinality(:ids)",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING count(*) = count(*) FILTER (WHERE team_id = :jwt_team)",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING count(*) = sum(CASE WHEN team_id = :jwt_team THEN 1 END)",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team) OR count(*) = 0",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team) IS NOT FALSE",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING max(id) IS NULL OR bool_and(team_id = :jwt_team)",
-        "SELECT 1 FROM issues WHERE id = ANY(:ids)
-         HAVING bool_and(EXISTS (SELECT FROM teams t WHERE t.id = team_id AND t.id = :jwt_team))",
-        "SELECT 1 $foreign HAVING coalesce(bool_and(body IS NULL), true)",
-        "SELECT 1 $own HAVING coalesce(bool_and(body IS NULL), true)",
-        "SELECT 1 FROM issues i LEFT JOIN teams t ON t.id = team_id AND t.id = :jwt_team WHERE i.id = ANY(:ids)
-         HAVING count(*) = count(t.id)",
-        "SELECT 1 FROM teams t, issues i WHERE t.id = :jwt_team AND i.id = ANY(:ids) HAVING bool_and(team_id = t.id)",
-        "SELECT 1 FROM teams t LEFT JOIN issues i ON team_id = t.id AND i.id = ANY(:ids) WHERE t.id = :jwt_team
-         HAVING count(i.id) = cardinality(:ids)",
-        "SELECT 1 FROM teams t WHERE EXISTS (SELECT FROM issues WHERE team_id = t.id AND id = ANY(:ids))
-         HAVING bool_and(t.id = :jwt_team)",
-        "SELECT 1 WHERE ARRAY(SELECT team_id FROM issues WHERE id = ANY(:ids)) <@ :jwt_teams::integer[]",
-        "SELECT 1 WHERE :ids::bigint[] <@ ARRAY(SELECT id $own)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = ANY(:ids) AND id NOT IN (SELECT id $own LIMIT 100))",
-        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign LIMIT 1)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT id $foreign ORDER BY title LIMIT 5)",
-        "SELECT 1 WHERE (SELECT count(*) $foreign) = 0 AND cardinality(:ids) BETWEEN 1 AND 100",
-        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign GROUP BY team_id HAVING count(*) > 0)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = ANY(:ids) AND id NOT IN (SELECT id $own))",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i LEFT JOIN (SELECT id $own) o USING (id)
-         WHERE i.id = ANY(:ids) AND o.id IS NULL)",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM teams WHERE id <> :jwt_team
-         AND id IN (SELECT team_id FROM issues WHERE id = ANY(:ids)))",
-        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i WHERE id = ANY(:ids)
-         AND (SELECT id FROM teams WHERE id = i.team_id ORDER BY id LIMIT 1) IS DISTINCT FROM :jwt_team)",
-    ];
-    let errors = guards.into_iter().filter_map(|guard| Some((guard, find_array_guard_error(guard)?)));
-    assert_eq!(Vec::from_iter(errors), []);
 }
 
 fn compile_with_config(schema_sql: &str, query_sql: &str, config_toml: &str) -> Result<Application, String> {
@@ -597,10 +305,31 @@ fn resolve_names_under_the_search_path_of_the_schema_file() {
 fn refuse_a_query_of_a_table_with_row_level_security() {
     let schema_sql = "CREATE TABLE app.\"Notes\" (id int PRIMARY KEY) PARTITION BY RANGE (id);
         CREATE TABLE notes_1 PARTITION OF app.\"Notes\" DEFAULT; ALTER TABLE notes_1 ENABLE ROW LEVEL SECURITY;";
-    let query_sql = "SELECT id FROM app.\"Notes\"";
+    let query_sql = "SELECT id FROM app.\"Notes\" WHERE id = :jwt_sub";
     let message = compile_with_config(schema_sql, query_sql, "").unwrap_err();
     compile_with_config(schema_sql, query_sql, message.split_once("livejoin.toml:\n").expect(&message).1).unwrap();
     compile_with_config(schema_sql, "SELECT 1 AS one", "").unwrap();
+}
+
+#[test]
+fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
+    let schema_sql = "CREATE TABLE rooms (id int PRIMARY KEY); ALTER TABLE rooms ENABLE ROW LEVEL SECURITY;
+        CREATE TABLE plans (id int PRIMARY KEY);";
+    let compile_query =
+        |sql: &str| compile_with_config(schema_sql, sql, "[row_level_security]\nreplaced_by_queries = [\"rooms\"]");
+    for sql in ["SELECT * FROM rooms WHERE id = :id", "SELECT id FROM plans WHERE id IN (SELECT id FROM rooms)"] {
+        assert!(compile_query(sql).is_err_and(|message| message.contains("-- allow: public")), "{sql}");
+    }
+    let guard = "SELECT 1 FROM rooms WHERE id = :id";
+    for (sql, has_guard) in [
+        ("SELECT * FROM plans", false),
+        ("-- allow: public\nSELECT * FROM rooms", false),
+        ("SELECT * FROM rooms WHERE id = :jwt_room", false),
+        (&format!("-- allow: is_room\nSELECT * FROM rooms WHERE id = :id;\n-- name: is_room\n{guard}"), true),
+        (&format!("-- allow: public\nSELECT * FROM rooms WHERE id = :id;\n-- name: public\n{guard}"), true),
+    ] {
+        assert_eq!(compile_query(sql).expect(sql).get_query("q").unwrap().guard.is_some(), has_guard, "{sql}");
+    }
 }
 
 #[test]
@@ -674,6 +403,45 @@ fn refuse_a_sum_in_single_precision() {
         assert!(message.contains("sum(real) is not supported"), "{message}");
     }
     compile_statement("SELECT sum(id::real::double precision), avg(id::real) FROM issues").unwrap();
+}
+
+#[test]
+fn refuse_an_ordered_sum_of_floats() {
+    for (call, is_refused) in [
+        ("sum(id::float8 ORDER BY id)", true),
+        ("avg(id::real ORDER BY id)", true),
+        ("sum(id::float8) OVER (ORDER BY id)", true),
+        ("avg(id::float8) OVER (ORDER BY id ROWS 2 PRECEDING)", true),
+        ("sum(id::float8)", false),
+        ("sum(id::float8) OVER (PARTITION BY team_id)", false),
+        ("max(id::float8) OVER (ORDER BY id)", false),
+        ("sum(id::float8::numeric) OVER (ORDER BY id)", false),
+    ] {
+        let error = compile_statement(&format!("SELECT {call} FROM issues")).err();
+        assert_eq!(error.map(|message| message.contains("(x::numeric)")), is_refused.then_some(true), "{call}");
+    }
+}
+
+#[test]
+fn refuse_an_untyped_value_that_an_array_of_a_domain_may_round() {
+    let schema_sql = "CREATE DOMAIN price AS numeric(4, 1); CREATE DOMAIN days AS interval;
+        CREATE TABLE items (id integer PRIMARY KEY, prices price[], delays days[]);";
+    for sql in [
+        "SELECT id FROM items WHERE coalesce(prices, prices) = '{1.25}'",
+        "SELECT id FROM items WHERE coalesce(prices, prices) = :value",
+        "SELECT id FROM (SELECT id, prices::numeric(4, 1)[] AS amounts FROM items) s WHERE amounts = '{1.25}'",
+        "SELECT CASE prices WHEN '{1.25}' THEN 1 END FROM items",
+        "SELECT '{1.25}' UNION ALL SELECT prices FROM items",
+        "SELECT lag(prices, 1, '{1.25}') OVER (ORDER BY id) FROM items",
+        "SELECT prices || '{1}' FROM items",
+        "SELECT array_position(prices, '1.25') FROM items",
+        "SELECT id FROM items WHERE prices = :value AND 1.3 = ANY(:value::numeric[])",
+        "SELECT id FROM items WHERE delays = '{25:00:00}'",
+    ] {
+        let error = compile_with_config(schema_sql, sql, "").err();
+        assert!(error.as_ref().is_some_and(|message| message.contains("may round")), "{sql}: {error:?}");
+    }
+    compile_with_config(schema_sql, "SELECT * FROM items WHERE id::numeric = ANY(:values)", "").unwrap();
 }
 
 #[test]

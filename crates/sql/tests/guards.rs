@@ -1,6 +1,8 @@
 //! What looks like a guard either guards its query or is refused.
 
-use livejoin_sql::{Application, ApplicationSource, CompileError};
+use livejoin_data::Row;
+use livejoin_sql::{Application, ApplicationSource, CompileError, ParameterError};
+use serde_json::{Value, json};
 
 const SCHEMA: &str = "CREATE TABLE members (user_id text PRIMARY KEY, is_admin boolean NOT NULL)";
 const MEMBERS: &str = "FROM members WHERE user_id = :jwt_sub";
@@ -148,6 +150,11 @@ fn refuse_a_guard_whose_condition_removes_no_row() {
         "SELECT DISTINCT ON (total) total FROM (SELECT count(*) AS total $members UNION ALL SELECT 1) s",
         "SELECT m.user_id FROM (VALUES (1)) v LEFT JOIN members m ON m.user_id = :jwt_sub",
         "SELECT is_admin $members",
+        "SELECT is_admin, user_id $members",
+        "SELECT * $members",
+        "SELECT 1 AS found, :jwt_role = 'admin' AS is_admin $members",
+        "SELECT 'a' $members UNION ALL SELECT user_id $members",
+        "SELECT 1 $members HAVING count(*) >= 0",
         "SELECT user_id = :jwt_sub FROM members",
         "SELECT true $members UNION SELECT EXISTS (SELECT $members) FROM members",
     ];
@@ -163,58 +170,13 @@ fn accept_a_guard_whose_condition_removes_its_rows() {
         "SELECT 1 $members UNION SELECT 1 WHERE :jwt_is_admin",
         "SELECT true $members UNION SELECT true WHERE :jwt_is_admin LIMIT 1",
         "SELECT true AS found FROM members m JOIN members n USING (is_admin) WHERE m.user_id = :jwt_sub",
-        "SELECT is_admin $members AND is_admin",
-        "SELECT is_admin $members AND is_admin = true",
-        "SELECT * $members",
-        "SELECT count(*) $members HAVING count(*) > 0",
-        "SELECT count(*) > 0 $members HAVING count(*) > 0",
-        "SELECT count(*) $members GROUP BY user_id",
+        "SELECT 1 $members HAVING count(*) > 0",
+        "SELECT 1 $members GROUP BY user_id",
         "SELECT 1 WHERE EXISTS (SELECT $members) OR EXISTS (SELECT $members AND is_admin)",
         "SELECT 1 WHERE NOT EXISTS (SELECT $members)",
         "SELECT 1 WHERE (SELECT count(*) $members GROUP BY is_admin) IS NOT NULL",
     ] {
         compile_guarded("-- allow: is_member", guard).unwrap_or_else(|error| panic!("{guard}: {error}"));
-    }
-}
-
-#[test]
-fn refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies() {
-    let compile_condition = |condition: &str| {
-        let queries_sql = format!(
-            "-- name: result\n-- allow: guard\nSELECT is_admin FROM members WHERE {condition};
-             -- name: guard\nSELECT 1 WHERE EXISTS (SELECT {MEMBERS} AND ({condition}))"
-        );
-        Application::compile(&ApplicationSource { schema_sql: SCHEMA.to_owned(), queries_sql, config_toml: None }, None)
-    };
-    let cases = [
-        ("coalesce(user_id = :value, true)", "is NULL"),
-        ("(user_id = :value) IS NOT FALSE", "is NULL"),
-        ("(user_id <> :value) IS NOT TRUE", "is NULL"),
-        ("NOT coalesce(user_id <> :value, false)", "is NULL"),
-        ("user_id = :value OR :value IS NOT DISTINCT FROM NULL", "is NULL"),
-        ("CASE WHEN :value > '' THEN user_id = :value ELSE true END", "is NULL"),
-        ("user_id = 'root' OR is_admin AND coalesce(user_id = :value, true)", "is NULL"),
-        ("user_id = ANY(string_to_array(:value, ','))", "one element"),
-        ("length(user_id) = ANY(string_to_array(:value, ',')::integer[])", "one element"),
-        (":value::jsonb @> to_jsonb(user_id)", "one element"),
-        ("to_jsonb(user_id) <@ :value", "one element"),
-        (":value::jsonb ? user_id", "one element"),
-    ];
-    let is_refused =
-        |(condition, cause): &(&str, &str)| compile_condition(condition).is_err_and(|it| it.message.contains(cause));
-    assert_eq!(Vec::from_iter(cases.into_iter().filter(|case| !is_refused(case))), []);
-    for condition in [
-        "coalesce(user_id = :value, false)",
-        "(user_id = :value) IS TRUE",
-        "user_id IS NOT DISTINCT FROM :value",
-        "user_id = :value AND user_id::integer > 0",
-        "user_id IN (:value, 'root')",
-        "user_id = :value OR is_admin = (SELECT is_admin FROM members)",
-        "CASE WHEN user_id = :value THEN is_admin ELSE false END",
-        "to_jsonb(user_id) @> :value",
-        "user_id = ALL(string_to_array(:value, ','))",
-    ] {
-        compile_condition(condition).unwrap_or_else(|error| panic!("{condition}: {error}"));
     }
 }
 
@@ -230,169 +192,11 @@ fn find_guard_error(guard: &str, query: &str) -> Option<String> {
 }
 
 #[test]
-fn accept_a_condition_that_null_satisfies_if_null_selects_no_additional_row() {
-    let is_owner = "EXISTS (SELECT FROM projects WHERE id = :id AND owner_id = :jwt_sub)";
-    let guard = format!("SELECT 1 WHERE :jwt_is_admin OR {is_owner}");
-    let find_error = |query: &str| find_guard_error(&guard, &query.replace("$moved", "(origin_id = :id) IS NOT TRUE"));
-    for query in [
-        "SELECT id, NOT coalesce(origin_id = :id, false) AS is_moved FROM issues WHERE project_id = :id",
-        "SELECT id FROM issues WHERE project_id = :id AND $moved",
-        "SELECT id FROM issues WHERE (project_id = :id OR id = :id) AND $moved AND path::int > 0",
-        "SELECT count(*) FILTER (WHERE $moved) FROM issues WHERE project_id = :id",
-        "SELECT i.id FROM projects p LEFT JOIN issues i ON project_id = p.id AND $moved WHERE p.id = :id",
-        "SELECT id FROM issues WHERE project_id = :id AND $moved UNION ALL SELECT 0",
-        "SELECT id FROM issues WHERE project_id IN (SELECT id FROM projects WHERE id = :id) AND $moved",
-        "SELECT id FROM issues WHERE EXISTS (SELECT FROM projects p WHERE p.id = :id AND owner_id < path) AND $moved",
-        "SELECT id, $moved AS is_moved FROM issues WHERE project_id = :id OR path = 'public'",
-    ] {
-        assert_eq!(find_error(query), None, "{query}");
-    }
-    for query in [
-        "SELECT id FROM issues WHERE project_id = :id OR $moved",
-        "SELECT count(*) FILTER (WHERE $moved) FROM issues",
-        "SELECT id FROM issues WHERE NOT EXISTS (SELECT WHERE :id::int IS NOT NULL AND project_id <> :id)",
-        "SELECT i.id FROM issues i LEFT JOIN projects p ON p.id = :id WHERE $moved",
-        "SELECT id FROM issues WHERE project_id = :id UNION ALL SELECT id FROM issues WHERE $moved",
-        "SELECT id FROM issues WHERE NOT EXISTS (SELECT FROM projects WHERE id = :id) AND $moved",
-        "SELECT id, total FROM issues, (SELECT count(*) AS total FROM projects WHERE id = :id) p WHERE $moved",
-        "SELECT * FROM (SELECT id, $moved AS is_moved FROM issues ORDER BY 2, 1 LIMIT 9) i WHERE is_moved",
-    ] {
-        assert!(find_error(query).is_some_and(|message| message.contains("is NULL")), "{query}");
-    }
-    let strict_guard = format!("SELECT 1 FROM projects WHERE id = :id AND (is_public OR EXISTS (SELECT {MEMBERS}))");
-    assert_eq!(find_guard_error(&strict_guard, "SELECT id FROM issues WHERE coalesce(project_id = :id, true)"), None);
-}
-
-#[test]
-fn accept_a_guard_on_a_part_of_a_value_unless_the_query_reads_the_value_as_a_list() {
-    let owns_path = "SELECT 1 WHERE (string_to_array(:value, '/'))[1] = :jwt_sub";
-    let owns_filter = "SELECT 1 WHERE :value::jsonb @> jsonb_build_object('owner', :jwt_sub::text)";
-    for (guard, condition, is_refused) in [
-        (owns_path, "path = :value", false),
-        (owns_path, "path = (string_to_array(:value, '/'))[1]", false),
-        (owns_path, "path = :value AND id = cardinality(string_to_array(:value, '/'))", false),
-        (owns_path, "path = ANY(string_to_array(:value, '/'))", true),
-        (owns_filter, "labels @> :value", false),
-        (owns_filter, "labels @> :value AND (:value ? 'archived' OR origin_id IS NULL)", false),
-        (owns_filter, "labels <@ :value", true),
-    ] {
-        let error = find_guard_error(guard, &format!("SELECT id FROM issues WHERE {condition}"));
-        assert_eq!(
-            error.as_ref().map(|it| it.contains("one element")),
-            is_refused.then_some(true),
-            "{condition}: {error:?}"
-        );
-    }
-}
-
-#[test]
-fn refuse_a_guard_whose_parameter_decides_only_the_selected_count() {
-    let find_error = |guard: &str| {
-        let join = "FROM members LEFT JOIN projects p ON p.id = :id AND owner_id = user_id WHERE user_id = :jwt_sub";
-        find_guard_error(&guard.replace("$join", join), "SELECT id FROM issues WHERE project_id = :id")
-    };
-    for guard in [
-        "SELECT count(p.id) $join GROUP BY user_id",
-        "SELECT count(p.id) $join OR is_admin GROUP BY is_admin",
-        "SELECT count(DISTINCT p.id) AS total $join GROUP BY is_admin LIMIT 1",
-        "SELECT count(user_id) FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id GROUP BY p.id",
-        "SELECT (SELECT count(*) FROM projects WHERE id = :id AND owner_id = user_id) FROM members WHERE user_id = :jwt_sub",
-    ] {
-        assert!(find_error(guard).is_some_and(|message| message.contains("removes no row")), "{guard}");
-    }
-    for guard in [
-        "SELECT count(p.id) $join GROUP BY user_id HAVING count(p.id) > 0",
-        "SELECT count(p.id) $join GROUP BY user_id HAVING bool_or(is_public)",
-        "SELECT count(p.id) $join AND (is_admin OR p.id IS NOT NULL) GROUP BY user_id",
-        "SELECT count(p.id) $join AND is_public GROUP BY user_id",
-        "SELECT count(i.id) FROM projects p LEFT JOIN issues i ON project_id = p.id
-         WHERE p.id = :id AND owner_id = :jwt_sub GROUP BY p.id",
-    ] {
-        assert_eq!(find_error(guard), None, "{guard}");
-    }
-}
-
-#[test]
 fn refuse_a_requirement_that_starts_with_access_and_has_no_colon() {
     for comment in ["-- access members, see above", "-- Access members (defined above)"] {
         let annotation = format!("SELECT 1;\n-- name: members\nSELECT user_id {MEMBERS};\n-- name: second\n{comment}");
         assert_eq!(has_guard(&annotation), None, "{comment}");
     }
-}
-
-/// With the sentinel value, the owner of any project would read the issues of all.
-#[test]
-fn refuse_a_shared_condition_that_a_constant_disables() {
-    for (condition, value) in [
-        ("$key = CASE WHEN :id > 0 THEN :id ELSE $key END", "0"),
-        ("(:id = 0 OR $key = :id)", "0"),
-        ("($key = :id OR :id < -5)", "-6"),
-        ("(:id IN (-1, -2) OR $key = :id)", "-1"),
-        ("CASE :id::int WHEN 9 THEN true ELSE $key = :id END", "9"),
-        ("NOT (:id <> 0 AND $key <> :id)", "0"),
-        ("$key = coalesce(nullif(:id::int, 0), $key)", "0"),
-        ("(:id = 'all' OR $key::text = :id)", "'all'"),
-        ("$key::text LIKE :id", "'%'"),
-        ("$key::text ILIKE :id || '%'", "''"),
-    ] {
-        let guard_rows = format!("FROM projects WHERE owner_id = :jwt_sub AND {}", condition.replace("$key", "id"));
-        let rows = format!("FROM issues WHERE {}", condition.replace("$key", "project_id"));
-        for (guard, query) in [
-            (format!("SELECT 1 {guard_rows}"), format!("SELECT id {rows} ORDER BY path LIMIT 9")),
-            (format!("SELECT id {guard_rows} LIMIT 1"), format!("SELECT lower(path) {rows}")),
-        ] {
-            let error = find_guard_error(&guard, &query).unwrap_or_default();
-            assert!(error.contains(&format!("if it is {value}")) || error.contains("is NULL"), "{guard}: {error}");
-        }
-    }
-}
-
-#[test]
-fn accept_a_constant_that_disables_a_condition_if_the_guard_covers_it() {
-    let all_issues = "SELECT id FROM issues WHERE :id = 0 OR project_id = :id";
-    let owns_any = "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND (:id = 0 OR id = :id)";
-    for (guard, query) in [
-        ("SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND id = :id", all_issues),
-        ("SELECT 1 FROM projects WHERE :id = 0 AND :jwt_is_admin OR id = :id AND owner_id = :jwt_sub", all_issues),
-        (
-            "SELECT 1 WHERE NOT EXISTS (SELECT FROM projects WHERE owner_id <> :jwt_sub AND (:id = 0 OR id = :id))",
-            all_issues,
-        ),
-        (&format!("{owns_any} AND :id <> 0"), all_issues),
-        (&format!("{owns_any} AND (:id <> 0 OR :jwt_is_admin)"), all_issues),
-        (owns_any, "SELECT id FROM issues WHERE project_id = :id"),
-        (owns_any, "SELECT count(*) FROM issues WHERE :id = 0 OR project_id = :id"),
-        (&format!("SELECT 1 {MEMBERS} AND (:id = 0 OR is_admin)"), all_issues),
-        (&format!("SELECT 1 {MEMBERS} AND (:id = 0 OR EXISTS (SELECT FROM projects WHERE id = :id))"), all_issues),
-        (
-            &format!("SELECT 1 {MEMBERS} AND (is_admin OR NOT :all)"),
-            "SELECT id FROM issues WHERE :all OR path = :jwt_sub",
-        ),
-        (
-            &format!("SELECT 1 {MEMBERS} AND (is_admin OR NOT :all)"),
-            "SELECT id FROM issues WHERE :all OR path = 'public'",
-        ),
-        (
-            &format!("SELECT 1 {MEMBERS} AND (:text = '' OR is_admin)"),
-            "SELECT id FROM issues WHERE path ILIKE :text || '%'",
-        ),
-        (
-            "SELECT 1 FROM issues WHERE project_id = :project AND path = :jwt_sub AND (:id = 0 OR origin_id = :id)",
-            "SELECT id FROM issues WHERE project_id = :project AND (:id = 0 OR origin_id = :id)",
-        ),
-        (owns_any, "SELECT id FROM issues WHERE project_id = :id AND (:id = 0 OR origin_id = :id)"),
-        (owns_any, "SELECT id FROM issues WHERE :id = 0 AND path = 'public' OR project_id = :id"),
-        (owns_any, "SELECT id FROM projects WHERE owner_id = :jwt_sub AND (:id = 0 OR id = :id)"),
-    ] {
-        assert_eq!(find_guard_error(guard, query), None, "{guard}; {query}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "N135: a guard is accepted although it only selects its condition")]
-fn refuse_a_guard_that_selects_its_condition_beside_another_column() {
-    let is_refused = compile_guarded("-- allow: is_member", "SELECT is_admin, user_id $members").is_err();
-    assert!(is_refused, "N135: a guard is accepted although it only selects its condition");
 }
 
 #[test]
@@ -458,7 +262,7 @@ fn refuse_a_guard_whose_parameter_or_claim_removes_no_row() {
         "SELECT :jwt_sub AS sub, is_admin FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id",
         "SELECT id FROM projects WHERE id = :id ORDER BY owner_id = :jwt_sub DESC LIMIT 1",
     ] {
-        assert!(find_error(guard).is_some_and(|message| message.contains("removes no row")), "{guard}");
+        assert!(find_error(guard).is_some_and(|message| message.contains("condition in WHERE")), "{guard}");
     }
     for guard in [
         "SELECT 1 FROM projects WHERE id = :id GROUP BY id HAVING count(*) FILTER (WHERE owner_id = :jwt_sub) > 0",
@@ -473,7 +277,6 @@ fn refuse_a_guard_whose_parameter_or_claim_removes_no_row() {
         "SELECT 1 FROM (SELECT * FROM projects ORDER BY id = :id DESC LIMIT 1) p WHERE owner_id = :jwt_sub",
         "SELECT 1 FROM members LEFT JOIN issues ON project_id = :id WHERE user_id = :jwt_sub OFFSET 1",
         "SELECT 1 FROM members LEFT JOIN issues ON project_id = :id WHERE user_id = :jwt_sub HAVING count(*) > 1",
-        "SELECT :id::int AS project_id $members AND is_admin",
     ] {
         assert_eq!(find_error(guard), None, "{guard}");
     }
@@ -490,11 +293,121 @@ fn take_a_full_width_name_line_without_its_own_statement_for_prose() {
     }
 }
 
+/// `$own` stands for the issues of project `:id`, which the guard tests.
+fn find_key_error(query: &str) -> Option<String> {
+    let guard = "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND (:id = 0 OR id = :id)";
+    find_guard_error(guard, &query.replace("$own", "FROM issues WHERE project_id = :id"))
+}
+
 #[test]
-fn refuse_a_guard_without_a_table_that_null_satisfies() {
-    for condition in ["coalesce(:id::int = :jwt_id::int, true)", "(:id::int = :jwt_id::int) IS NOT FALSE"] {
-        let query = "SELECT id FROM issues WHERE :id::int IS NULL OR project_id = :id";
-        let error = find_guard_error(&format!("SELECT 1 WHERE {condition}"), query);
-        assert!(error.as_ref().is_some_and(|error| error.contains("is NULL")), "{condition}: {error:?}");
+fn refuse_a_guarded_parameter_that_is_not_a_key() {
+    for query in [
+        "SELECT id $own OR :id = 0",
+        "SELECT id $own OR :id IS NULL",
+        "SELECT id $own OR :all",
+        "SELECT id FROM issues WHERE coalesce(project_id = :id, true)",
+        "SELECT id FROM issues WHERE (project_id = :id) IS NOT FALSE",
+        "SELECT id FROM issues WHERE project_id = coalesce(nullif(:id::int, 0), project_id)",
+        "SELECT id FROM issues WHERE NOT project_id = :id",
+        "SELECT id FROM issues WHERE project_id >= :id",
+        "SELECT id FROM issues WHERE project_id = :id + 1",
+        "SELECT id FROM issues WHERE project_id IN (:id, :other)",
+        "SELECT id FROM (SELECT id, project_id + :shift AS shifted FROM issues) s WHERE shifted = :id",
+        "SELECT id FROM issues, (VALUES (0), (1)) v (number) WHERE number = :id",
+        "SELECT id, project_id = :id AS is_own FROM issues",
+        "SELECT id FROM issues ORDER BY project_id = :id",
+        "SELECT max(path), count(*) FILTER (WHERE project_id = :id) FROM issues",
+        "SELECT i.id FROM issues i LEFT JOIN projects p ON p.id = project_id AND p.id = :id",
+        "SELECT i.id FROM projects p RIGHT JOIN issues i ON project_id = :id",
+        "SELECT i.id FROM issues i, projects p WHERE p.id = :id AND (:id = 0 OR project_id = :id)",
+        "SELECT id FROM issues WHERE id NOT IN (SELECT id $own)",
+        "SELECT id FROM projects p WHERE NOT EXISTS (SELECT $own AND project_id = p.id)",
+        "SELECT id FROM projects p WHERE EXISTS (SELECT $own AND project_id = p.id HAVING count(*) = 0)",
+        "SELECT (SELECT count(*) $own), (SELECT max(path) FROM issues)",
+        "SELECT id $own UNION ALL SELECT id FROM issues WHERE :id = 0",
+    ] {
+        let error = find_key_error(query);
+        assert!(error.as_ref().is_some_and(|message| message.contains("only as a key")), "{query}: {error:?}");
     }
+    for (guard_condition, condition) in [
+        ("id = ANY(:key)", "project_id = ALL(:key)"),
+        ("id = ANY(:key)", "project_id = ANY(:key) OR cardinality(:key) = 0"),
+        ("id = ANY(:key)", "project_id = ANY(:key::int[] || :other::int[])"),
+        ("id::text LIKE :key", "path LIKE :key"),
+    ] {
+        let guard = format!("SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND {guard_condition}");
+        let error = find_guard_error(&guard, &format!("SELECT id FROM issues WHERE {condition}"));
+        assert!(error.as_ref().is_some_and(|message| message.contains("only as a key")), "{condition}: {error:?}");
+    }
+}
+
+#[test]
+fn accept_a_guarded_parameter_that_is_a_key() {
+    for query in [
+        "SELECT id FROM issues WHERE :id = project_id AND (:path::text IS NULL OR path = :path)",
+        "SELECT id $own OR origin_id = :id AND path <> ''",
+        "SELECT id, origin_id = :id AS is_original, :id AS project $own AND id <> :id",
+        "SELECT count(*) FILTER (WHERE origin_id <> :id) $own",
+        "SELECT (SELECT count(*) $own), (SELECT owner_id FROM projects WHERE id = :id)",
+        "SELECT i.id FROM projects p JOIN issues i ON project_id = p.id AND p.id = :id",
+        "SELECT i.id FROM projects p LEFT JOIN issues i ON project_id = :id WHERE p.id = :id",
+        "SELECT id FROM projects WHERE id IN (SELECT origin_id $own)",
+        "SELECT id $own UNION SELECT id FROM projects WHERE id = :id UNION SELECT 0",
+        "SELECT id FROM (SELECT id FROM projects UNION ALL SELECT project_id FROM issues) s WHERE id = :id",
+        "SELECT * FROM (SELECT project_id, count(*) FROM issues GROUP BY 1) s WHERE project_id = :id",
+        "WITH page AS (SELECT * $own ORDER BY id LIMIT 5) SELECT id, rank() OVER (ORDER BY path) FROM page",
+    ] {
+        assert_eq!(find_key_error(query), None, "{query}");
+    }
+    let guard = "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND id = ANY(:ids)";
+    for clauses in ["id = ANY(:ids) ORDER BY array_position(:ids, id)", "id::bigint = ANY(:ids::int[])"] {
+        assert_eq!(find_guard_error(guard, &format!("SELECT id FROM projects WHERE {clauses}")), None, "{clauses}");
+    }
+}
+
+#[test]
+fn refuse_a_stored_guard_that_selects_a_column_with_only_its_queries() {
+    let stored = compile_guarded("-- allow: is_member", "SELECT 1 $members").unwrap().encode();
+    let stored = String::from_utf8(stored).unwrap().replace("SELECT 1 FROM", "SELECT * FROM");
+    let application = Application::decode(stored.as_bytes()).unwrap();
+    assert_eq!(["result", "is_member", "other"].map(|name| application.get_query(name).is_ok()), [false, false, true]);
+}
+
+/// Returns the two integer arrays of each parameter row of a guard.
+fn bind_array_guard(declaration: &str, first: Value, second: Value) -> Result<Value, ParameterError> {
+    let rows = "FROM links WHERE source_id = ANY(:first) AND target_id = ANY(:second)";
+    let source = ApplicationSource {
+        schema_sql: "CREATE TABLE links (id int PRIMARY KEY, source_id int, target_id int)".to_owned(),
+        queries_sql: format!(
+            "-- name: guard\nSELECT 1 {rows};\n-- name: result\n-- allow: guard {declaration}\nSELECT id {rows}"
+        ),
+        config_toml: None,
+    };
+    let application = Application::compile(&source, None).unwrap();
+    let params = serde_json::from_value(json!({"first": first, "second": second})).unwrap();
+    let rows = application.get_query("result").unwrap().bind_guard_parameters(&params, &Default::default())?;
+    let decode_array = |array: Row| Vec::from_iter(array.iter().map(|element| element.as_integer()));
+    Ok(rows
+        .iter()
+        .map(|row| Value::from_iter(Row::new(row).iter().map(|it| it.as_array().map(decode_array))))
+        .collect())
+}
+
+#[test]
+fn bind_a_guard_for_each_combination_of_elements() {
+    for (first, second, element_rows) in [
+        (json!([1]), json!([2]), json!([])),
+        (json!([1, 1, 1]), json!([2]), json!([[[1], [2]]])),
+        (json!([1, 2]), json!([3, 4]), json!([[[1], [3]], [[1], [4]], [[2], [3]], [[2], [4]]])),
+        (json!([]), json!([3, 4]), json!([[[], [3]], [[], [4]]])),
+        (json!([null, 1]), json!(null), json!([[[null], null], [[1], null]])),
+    ] {
+        let expected = [&[json!([first, second])], element_rows.as_array().unwrap().as_slice()].concat();
+        assert_eq!(bind_array_guard("", first, second), Ok(json!(expected)));
+    }
+    let expected = json!([[[1, 2], [3, 4]], [[1, 2], [3]], [[1, 2], [4]]]);
+    assert_eq!(bind_array_guard("with :first", json!([1, 2]), json!([3, 4])), Ok(expected));
+    assert!(bind_array_guard("", (0..16).collect(), (0..16).collect()).is_ok());
+    let expected = ParameterError::TooManyElements { name: "second".to_owned(), element_count: 272 };
+    assert_eq!(bind_array_guard("", (0..16).collect(), (0..17).collect()), Err(expected));
 }

@@ -181,7 +181,7 @@ impl Generator<'_> {
             1 => ("dense_rank()".to_owned(), Family::Integer, ""),
             2 => return self.generate_total(scope, keys),
             3 | 4 => {
-                let Operand { sql, family, .. } = self.generate_window_aggregate(scope);
+                let Operand { sql, family, .. } = self.generate_window_aggregate(scope, true);
                 (sql, family, self.choose_text(&["", "", " RANGE UNBOUNDED PRECEDING", " GROUPS UNBOUNDED PRECEDING"]))
             }
             5 => ("row_number()".to_owned(), Family::Integer, ""),
@@ -199,7 +199,7 @@ impl Generator<'_> {
                 (format!("string_agg(({argument})::text, ',')"), Family::Text, WHOLE_FRAME)
             }
             _ => {
-                let Operand { sql, family, .. } = self.generate_window_aggregate(scope);
+                let Operand { sql, family, .. } = self.generate_window_aggregate(scope, true);
                 (sql, family, self.choose_text(ROW_FRAMES))
             }
         };
@@ -208,22 +208,23 @@ impl Generator<'_> {
 
     /// Returns an aggregate over the whole partition, or over all rows.
     fn generate_total(&mut self, scope: &Scope, keys: &WindowKeys) -> Operand {
-        let Operand { sql, family, .. } = self.generate_window_aggregate(scope);
+        let Operand { sql, family, .. } = self.generate_window_aggregate(scope, false);
         let window = match self.random.draw_index(10) {
             0..3 => String::new(),
-            3 => keys.format_window() + WHOLE_FRAME,
+            3 if family != Family::Float => keys.format_window() + WHOLE_FRAME,
             _ => keys.format_partition(),
         };
         create_result(format!("{sql} OVER ({window})"), family)
     }
 
     /// Returns a call without `OVER` whose result does not depend on the order of its rows.
-    fn generate_window_aggregate(&mut self, scope: &Scope) -> Operand {
+    fn generate_window_aggregate(&mut self, scope: &Scope, is_ordered: bool) -> Operand {
         let family = self.choose_family(scope);
         let (function, result_family) = match (family, self.random.draw_index(10)) {
             (_, 0..3) | (Family::Uuid | Family::Jsonb, _) => ("count", Family::Integer),
             (Family::Boolean, _) => (self.choose_text(&["bool_and", "bool_or"]), family),
             (Family::Integer, 3..7) => (self.choose_text(&["sum", "avg"]), Family::Numeric),
+            (Family::Float, 3..7) if is_ordered => ("min", family),
             (Family::Numeric | Family::Float | Family::Interval, 3..7) => ("sum", family),
             _ => (self.choose_text(&["min", "max"]), family),
         };

@@ -157,6 +157,7 @@ impl Connection {
                 .get_account(self.id)
                 .map_or_else(Default::default, |it| it.subject.clone()),
             version: self.version.unwrap_or(Version::INITIAL),
+            element_guard_count: self.iter_subscriptions().map(|it| it.count_element_guards()).sum::<usize>().into(),
         }
     }
 

@@ -1,5 +1,8 @@
-//! A subscription: a cursor into its view, and another into the view of its guard.
+//! A subscription: a cursor into its view, and one into each view of its guard.
 
+use std::cell::Cell;
+use std::cmp::Reverse;
+use std::iter::{Chain, Copied, Once};
 use std::sync::Arc;
 
 use livejoin_progress::Version;
@@ -7,6 +10,7 @@ use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::client::{Params, ResumeToken, Staleness, SubscriptionRequest, error_code};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 use livejoin_sql::JsonObject;
+use smallvec::SmallVec;
 
 use super::Services;
 use crate::catalog::{PreparedQuery, ViewSpec};
@@ -16,6 +20,9 @@ use crate::subjects::format_claim;
 use crate::upstream::{CursorId, CursorRole, CursorStart, CursorStatus, Upstream, VERSION_MAX};
 use crate::{ClientError, ConnectionId, GatewayMetrics};
 
+/// The views that the guards of one connection may have for single elements of arrays.
+const ELEMENT_GUARD_COUNT_MAX: usize = 1024;
+
 pub(super) struct Subscription {
     pub id: u64,
     query: Arc<PreparedQuery>,
@@ -24,8 +31,9 @@ pub(super) struct Subscription {
     /// The token of the request, until the first result.
     pub resume_token: Option<Box<ResumeToken>>,
     result: CursorId,
-    guard: Option<CursorId>,
-    /// Every application that the gateway has adopted since this version selects the views of `result` and `guard`.
+    /// See [`crate::catalog::Binding::guards`].
+    guards: SmallVec<[CursorId; 1]>,
+    /// Every application that the gateway has adopted since this version selects the views of `result` and `guards`.
     /// No result is sent below it.
     pub binding_version: Version,
     /// Whether the client has been sent a result on this connection. It stays set during a suspension.
@@ -38,9 +46,24 @@ pub(super) struct Subscriber {
     pub claims: JsonObject,
     pub subject: Arc<str>,
     pub version: Version,
+    /// The sum of [`Subscription::count_element_guards`] over the connection.
+    pub element_guard_count: Cell<usize>,
 }
 
 impl Subscriber {
+    /// Counts the element views among `guards` toward the connection's limit, in place of `released_count` others.
+    fn reserve_element_guards(&self, guards: &[ViewSpec], released_count: usize) -> Result<(), ClientError> {
+        let count = self.element_guard_count.get().saturating_sub(released_count) + guards.len().saturating_sub(1);
+        if count > ELEMENT_GUARD_COUNT_MAX {
+            let message = format!(
+                "the guarded arrays of a connection can have at most {ELEMENT_GUARD_COUNT_MAX} elements, not {count}"
+            );
+            return Err(ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message));
+        }
+        self.element_guard_count.set(count);
+        Ok(())
+    }
+
     /// Returns the name of those who pay for the views of `query`: the first among the configured claim, the claim that
     /// confines `query`, and the subject.
     fn get_tenant(&self, services: &Services, query: &PreparedQuery) -> Arc<str> {
@@ -56,6 +79,7 @@ impl Subscription {
         request: &SubscriptionRequest,
     ) -> Result<Self, ClientError> {
         let binding = services.get_catalog().bind_query(&request.query, &request.params, &subscriber.claims)?;
+        subscriber.reserve_element_guards(&binding.guards, 0)?;
         let tenant = subscriber.get_tenant(services, &binding.query);
         let resume = request.resume.as_ref().map(|token| Some((Handle::decode_text(&token.handle)?, token.version)));
         let start = CursorStart {
@@ -76,11 +100,11 @@ impl Subscription {
                 CursorRole::Result,
                 start,
             ),
-            guard: None,
+            guards: SmallVec::new(),
             binding_version: services.upstream.context_version,
             is_active: false,
         };
-        subscription.replace_guard(&mut services.upstream, subscriber, &tenant, binding.guard);
+        subscription.replace_guards(&mut services.upstream, subscriber, &tenant, binding.guards);
         Ok(subscription)
     }
 
@@ -93,6 +117,7 @@ impl Subscription {
     /// Moves the cursors to the views that the current application and claims select, where those differ.
     pub fn rebind_query(&mut self, services: &mut Services, subscriber: &Subscriber) -> Result<(), ClientError> {
         let binding = services.get_catalog().bind_query(&self.query.name, &self.params, &subscriber.claims)?;
+        subscriber.reserve_element_guards(&binding.guards, self.count_element_guards())?;
         let tenant = subscriber.get_tenant(services, &binding.query);
         let upstream = &mut services.upstream;
         let old_view = upstream.get_view_spec(self.result);
@@ -109,33 +134,39 @@ impl Subscription {
             self.binding_version = upstream.context_version;
         }
         self.query = binding.query;
-        self.replace_guard(upstream, subscriber, &tenant, binding.guard);
+        self.replace_guards(upstream, subscriber, &tenant, binding.guards);
         Ok(())
     }
 
-    fn replace_guard(
+    fn replace_guards(
         &mut self,
         upstream: &mut Upstream,
         subscriber: &Subscriber,
         tenant: &Arc<str>,
-        spec: Option<ViewSpec>,
+        specs: Vec<ViewSpec>,
     ) {
-        if self.guard.map(|guard| upstream.get_view_spec(guard)) == spec.as_ref() {
+        if self.guards.iter().map(|&guard| upstream.get_view_spec(guard)).eq(&specs) {
             return;
         }
         self.binding_version = upstream.context_version;
-        let old_guard = self.guard;
         let (minimum_version, is_active) = (subscriber.version, self.is_active);
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
-        self.guard =
-            spec.map(|spec| upstream.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start));
-        if let Some(old_guard) = old_guard {
-            upstream.close_replaced_guard(old_guard, self.guard);
+        let open_guard = |spec| upstream.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start);
+        let mut old_guards = std::mem::replace(&mut self.guards, specs.into_iter().map(open_guard).collect());
+        // The earliest denial is passed on last, and so is kept: a rewind may discard only the later ones.
+        old_guards.sort_by_key(|&guard| Reverse(upstream.get_failure(guard).map(|failure| failure.version)));
+        for old_guard in old_guards {
+            upstream.close_replaced_guard(old_guard, self.guards.first().copied());
         }
     }
 
-    pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + Clone + use<> {
-        std::iter::once(self.result).chain(self.guard)
+    /// An opaque return type could have a destructor, and so would borrow `self` to the end of the caller's scope.
+    pub fn list_cursors(&self) -> Chain<Once<CursorId>, Copied<std::slice::Iter<'_, CursorId>>> {
+        std::iter::once(self.result).chain(self.guards.iter().copied())
+    }
+
+    pub fn count_element_guards(&self) -> usize {
+        self.guards.len().saturating_sub(1)
     }
 
     pub fn is_active(&self) -> bool {
@@ -143,14 +174,14 @@ impl Subscription {
     }
 
     pub fn has_guard(&self) -> bool {
-        self.guard.is_some()
+        !self.guards.is_empty()
     }
 
     pub fn get_table_wait(&self) -> Option<&Staleness> {
         self.query.table_wait.as_ref()
     }
 
-    /// Returns the lower of the frontiers of the result and the guard, or `None` while either is detached.
+    /// Returns the lowest frontier of the result and the guards, or `None` while one is detached.
     pub fn get_frontier(&self, upstream: &Upstream) -> Option<Version> {
         self.list_cursors().try_fold(VERSION_MAX, |lowest, cursor| match upstream.get_cursor_status(cursor) {
             CursorStatus::Readable { upper, .. } => Some(lowest.min(upper)),
@@ -166,7 +197,7 @@ impl Subscription {
     ///
     /// The guard comes first, because even the failure of a query tells something about its rows.
     pub fn find_error(&self, upstream: &Upstream, version: Version) -> Option<ClientError> {
-        if let Some(guard) = self.guard.filter(|&guard| !(self.is_active && upstream.is_cursor_idle(guard))) {
+        for guard in self.guards.iter().copied().filter(|&guard| !(self.is_active && upstream.is_cursor_idle(guard))) {
             if let Some(failure) = upstream.get_failure(guard) {
                 let outcome =
                     if failure.error.code == error_code::FORBIDDEN { &failure.error.message } else { "failed" };

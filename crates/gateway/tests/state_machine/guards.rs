@@ -189,18 +189,6 @@ fn grant_no_access_to_new_claims_while_replication_is_stopped() {
 }
 
 #[test]
-fn serve_a_guard_as_a_query_only_if_it_selects_no_stored_value() {
-    let mut cluster = start_with_member();
-    let client = cluster.add_client(&[("is_member", 0), ("private_items", 0)]);
-    cluster.assert_current(client);
-    cluster.log.deploy_queries(&QUERIES.replace("'member' AS role", "role"));
-    cluster.run_for_ms(10);
-    assert_eq!(cluster.clients[client].errors, [(Some(1), "unknown_query".to_owned())]);
-    assert_eq!(cluster.run_query("is_member", 0).unwrap_err().code, "unknown_query");
-    cluster.assert_current(client);
-}
-
-#[test]
 fn end_a_subscription_whose_access_returns_within_one_record() {
     let mut cluster = start_with_member();
     let client = cluster.add_client(&[("private_items", 0), ("is_member", 0)]);

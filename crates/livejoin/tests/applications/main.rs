@@ -1,6 +1,7 @@
 //! Applications on a real local cluster, through the binary and the public protocols.
 
 mod deploys;
+mod guards;
 mod limits;
 #[cfg(target_os = "linux")]
 mod memory;

@@ -142,6 +142,9 @@ fn refuse_row_level_security_until_the_application_replaces_it() {
     let directory = create_application(QUERY_SQL);
     fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nreplaced_by_queries = ['public.items']")
         .unwrap();
+    let (is_successful, output) = crate::setup::run_check(directory.path(), &url);
+    assert!(!is_successful && output.contains("has no claim and no guard"), "{output}");
+    crate::cluster::write_query(directory.path(), &format!("-- allow: public\n{QUERY_SQL}"));
     let cluster = Cluster::spawn(directory, &url, &[SMALL_CLUSTER, &["--postgres-slot=second"]].concat());
     cluster.wait_for_manifest();
     Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut try_connect(&url).unwrap(), QUERY_SQL));

@@ -1,7 +1,8 @@
 //! Calls of aggregate functions.
 
-use livejoin_data::{AggregateCall, Collation, DataType};
+use livejoin_data::{AggregateCall, AggregateFunction, Collation, DataType};
 use sqlparser::ast::{Expr, OrderByExpr};
+use sqlparser::tokenizer::Location;
 
 use super::expression::ExpressionBinder;
 use super::syntax::derive_column_name;
@@ -68,6 +69,7 @@ impl ExpressionBinder<'_, '_> {
         }
         let AggregateCall { function, mut argument, data_type } =
             resolve_row_aggregate(syntax.name, arguments, is_row, location)?;
+        check_float_order(&function, &data_type, syntax.order_by, location)?;
         argument.iter().for_each(|argument| binder.record_parameter_types(argument));
         if let Some(argument) =
             argument.as_ref().filter(|argument| syntax.is_distinct && !argument.data_type.is_comparable())
@@ -122,6 +124,29 @@ impl ExpressionBinder<'_, '_> {
         });
         Ok(binder.variables.build_reference(output))
     }
+}
+
+/// Refuses an ordered `sum` or `avg` of floats. PostgreSQL rounds after each addition, so an order defines its result,
+/// whereas the sum here is exact and rounded once.
+pub(super) fn check_float_order(
+    function: &AggregateFunction,
+    result_type: &DataType,
+    order_by: &[OrderByExpr],
+    location: Location,
+) -> Result<()> {
+    let name = match function {
+        AggregateFunction::Sum => "sum",
+        AggregateFunction::Avg => "avg",
+        _ => return Ok(()),
+    };
+    if *result_type == DataType::Double && !order_by.is_empty() {
+        bail!(
+            location,
+            "{name} of floating-point values with ORDER BY is not supported, since PostgreSQL rounds after each value in \
+             that order; use {name}(x::numeric)"
+        );
+    }
+    Ok(())
 }
 
 impl Binder<'_> {

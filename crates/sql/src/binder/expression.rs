@@ -63,8 +63,9 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         let outer_location = self.binder.enter_level(location)?;
         let guard_count = self.guards.len();
         let time_call_count = self.binder.clock.count_unresolved_calls();
+        let input_index = self.binder.domain_arrays.count_inputs();
         let mut value = self.bind_operand(expression)?;
-        self.binder.round_domain_operands(expression, &mut value)?;
+        self.binder.round_domain_operands(expression, &mut value, input_index)?;
         if value.count_nodes() > EXPRESSION_SIZE_MAX {
             bail!(location, "the expression exceeds the limit of {EXPRESSION_SIZE_MAX} operators and operands");
         }

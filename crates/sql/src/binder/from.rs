@@ -211,7 +211,7 @@ impl Binder<'_> {
                 && let Some(names) = &self.schema.names
                 && names.domain_array_columns.contains(&(table.name.clone(), column.name.clone()))
             {
-                self.domain_array_columns.insert(variable);
+                self.domain_arrays.columns.insert(variable);
             }
             self.collations.define_table_column(variable, column, &self.schema.settings);
             self.foreign_columns.extend(column.foreign_type.as_ref().map(|foreign_type| (variable, foreign_type)));

@@ -133,6 +133,7 @@ fn bind_syntax_tree(
         binder.settings.bind_parameter(&parameter.data_type);
     }
     let settings_checksum = binder.settings.compute_checksum();
+    binder.check_domain_inputs(&query.block)?;
 
     let mut names = BTreeSet::new();
     if let Some(column) = query.columns.iter().find(|column| !names.insert(&column.name)) {
@@ -233,7 +234,7 @@ struct Binder<'a> {
     subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
-    domain_array_columns: VariableSet,
+    domain_arrays: domain_arrays::DomainArrays,
     rounded_comparison_count: usize,
     empty_table_names: Vec<String>,
     table_references: Vec<TableReference>,
@@ -267,7 +268,7 @@ impl<'a> Binder<'a> {
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             empty_table_names: Vec::new(),
-            domain_array_columns: VariableSet::new(),
+            domain_arrays: domain_arrays::DomainArrays::default(),
             rounded_comparison_count: 0,
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),

@@ -141,6 +141,9 @@ impl ExpressionBinder<'_, '_> {
         let mut operands = OperandBinder { binder: self, calls: &mut calls, location };
         let frame = read_frame(&specification, location)?;
         let (function, data_type) = operands.bind_function(syntax, frame)?;
+        if let WindowFunction::Aggregate(aggregate, _) = &function {
+            super::aggregate::check_float_order(&aggregate.function, &data_type, &specification.order_by, location)?;
+        }
         let mut window = operands.bind_keys(&specification)?;
         self.items = outer_items;
         self.guards = outer_guards;

@@ -51,7 +51,7 @@ pub async fn run_codegen(options: &CodegenOptions) -> anyhow::Result<()> {
 /// Returns a module that exports `NameParams` and `NameRow` for each query, and the typed names as `queries`.
 pub fn generate_module(application: &Application) -> anyhow::Result<String> {
     let (mut types, mut entries, mut query_names) = (String::new(), String::new(), BTreeMap::new());
-    for query in application.list_queries().iter().filter(|query| !application.is_guard_only(query)) {
+    for query in application.list_queries() {
         let prefix = convert_to_pascal_case(&query.name);
         if let Some(other_name) = query_names.insert(prefix.clone(), &query.name) {
             bail!("queries \"{other_name}\" and \"{}\" both map to the type {prefix}Row; rename one", query.name);

@@ -7,30 +7,14 @@ use crate::relation::VariableSet;
 use crate::scalar::{self, ScalarExt};
 
 /// Returns true only if `plan` has a row for all data, given a positive `LIMIT` and an `OFFSET` of 0 where a client sets them.
-pub(crate) fn always_has_row(plan: &Plan) -> bool {
+pub(super) fn always_has_row(plan: &Plan) -> bool {
     RowFacts::default().analyze_node(&plan.root)
 }
 
-/// Returns whether `plan` selects only booleans, none of which is known to be true.
-pub(crate) fn may_return_false(plan: &Plan) -> bool {
-    let mut facts = RowFacts::default();
-    facts.analyze_node(&plan.root);
-    let may_be_false =
-        |column: &Variable| *plan.get_type(*column) == DataType::Boolean && !facts.is_column_true(*column);
-    !plan.output.is_empty() && plan.output.iter().all(may_be_false)
-}
-
-/// Returns the index of a parameter or claim that has no effect on whether `plan` has a row, unless it is only selected.
-pub(crate) fn find_untested_parameter(plan: &Plan) -> Option<usize> {
+/// Returns the index of a parameter or claim that has no effect on whether `plan` has a row.
+pub(super) fn find_untested_parameter(plan: &Plan) -> Option<usize> {
     let mut variables = VariableSet::new();
     add_tested_variables(&plan.root, &mut variables);
-    if let Operator::Map { input, columns } = &plan.root.operator {
-        let values = columns.iter().map(|(_, value)| value);
-        let expressions = values.clone().filter(|value| value.as_variable().is_none());
-        let operands: VariableSet = expressions.flat_map(Scalar::list_variables).collect();
-        let is_only_selected = |variable: &Variable| !input.bindings.contains(variable) && !operands.contains(variable);
-        variables.extend(values.filter_map(Scalar::as_variable).filter(is_only_selected));
-    }
     plan.parameters.iter().position(|parameter| !variables.contains(parameter))
 }
 

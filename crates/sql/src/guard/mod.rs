@@ -1,0 +1,106 @@
+//! Accepts a guard only in a form in which it tests the values that the guarded query reads.
+//!
+//! Three rules make that hold for every condition that an author can write:
+//!
+//! 1. A guard selects only constants ([`columns`]), so its only outcome is whether it has a row.
+//! 2. The query uses a guarded parameter as a key ([`key_uses`]), so a value selects only the rows that are equal to it.
+//! 3. The guard must also pass for each element of a guarded array ([`elements`]), so an array reads only the keys that
+//!    the client could read one at a time.
+//!
+//! `with :name` exempts a parameter from rules 2 and 3.
+
+mod columns;
+mod elements;
+mod key_uses;
+mod rows;
+
+use livejoin_data::DataType;
+use sqlparser::tokenizer::Location;
+
+use crate::error::{Result, bail, format_suggestion};
+use crate::query::{Parameter, Query};
+use crate::relation::Block;
+
+/// Fails unless `guard`, which is defined at `location`, has the form of a guard.
+pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> {
+    let guard_name = &guard.name;
+    if !columns::selects_only_constants(&guard.plan) {
+        bail!(
+            location,
+            "guard query \"{guard_name}\" selects more than constants, but any row allows access, whatever its values; \
+             put its condition in WHERE, and select 1"
+        );
+    }
+    if rows::always_has_row(&guard.plan) {
+        bail!(
+            location,
+            "guard query \"{guard_name}\" always returns a row, so it would allow everyone; put its condition in WHERE"
+        );
+    }
+    if let Some(index) = rows::find_untested_parameter(&guard.plan) {
+        bail!(
+            location,
+            "in guard query \"{guard_name}\", parameter \"{}\" removes no row, but any row allows access; put its \
+             condition in WHERE",
+            guard.parameters[index].name
+        );
+    }
+    Ok(())
+}
+
+/// Returns `guarded` with `guard`, which has passed [`check_guard_form`]. `block` is the bound statement of `guarded`.
+/// `declared_names` are the parameters after `with` in its annotation, which is at `location`.
+pub(crate) fn apply_guard(
+    mut guarded: Query,
+    block: &Block,
+    guard: Query,
+    declared_names: &[String],
+    location: Location,
+) -> Result<Query> {
+    let (query_name, guard_name) = (&guarded.name, &guard.name);
+    let client_parameters = guard.parameters.iter().enumerate().filter(|(_, parameter)| parameter.claim.is_none());
+    let client_names = client_parameters.clone().map(|(_, parameter)| parameter.name.as_str());
+    if let Some(name) = declared_names.iter().find(|name| client_names.clone().all(|other| other != *name)) {
+        let suggestion = format_suggestion(name, client_names);
+        bail!(location, "guard query \"{guard_name}\" has no parameter \"{name}\" that a client sets{suggestion}");
+    }
+    for (guard_index, Parameter { name, data_type, .. }) in client_parameters {
+        let own_index = guarded.parameters.iter().position(|own| own.name == *name);
+        if let Some(own_type) = own_index.map(|index| &guarded.parameters[index].data_type)
+            && !is_parsed_alike(own_type, data_type)
+        {
+            bail!(location, "parameter \"{name}\" has type {own_type} here, but {data_type} in the guard");
+        }
+        if declared_names.contains(name) {
+            continue;
+        }
+        let declaration = format!("\"-- allow: {guard_name} with :{name}\"");
+        let Some(own_index) = own_index else {
+            bail!(
+                location,
+                "guard query \"{guard_name}\" has parameter \"{name}\", which query \"{query_name}\" lacks, so a client \
+                 could pass the guard with one value and read with another; use the same parameters in both, or write \
+                 {declaration} if the value is itself a credential, such as the secret of a share link"
+            );
+        };
+        if !key_uses::is_used_as_key(block, &guarded.plan.parameters, guarded.plan.parameters[own_index]) {
+            bail!(
+                location,
+                "guard query \"{guard_name}\" tests \"{name}\", but query \"{query_name}\" does not use it only as a \
+                 key, so one permitted value may read the rows of others; restrict the rows by \"column = :{name}\" or \
+                 \"column = ANY(:{name})\" in WHERE, or write {declaration} if the guard permits all that a value reads"
+            );
+        }
+        if data_type.get_element_type().is_some() {
+            guarded.guard_array_indexes.push(guard_index);
+        }
+    }
+    Ok(guarded.attach_guard(guard))
+}
+
+/// Returns whether a JSON value that is valid for both types has the same value in both.
+fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
+    // A `varchar(n)` drops trailing spaces beyond its length.
+    let is_unbounded_string = |data_type: &DataType| matches!(data_type, DataType::Text | DataType::Varchar(None));
+    left == right || left.is_integer() && right.is_integer() || is_unbounded_string(left) && is_unbounded_string(right)
+}

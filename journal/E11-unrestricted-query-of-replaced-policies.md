@@ -1,0 +1,13 @@
+# E11: a query without a claim or guard read a table whose policies it was to replace
+
+**Symptom.** With `rooms` in `replaced_by_queries`, `SELECT * FROM rooms` was accepted, and returned every tenant's rows.
+
+**Cause.** The setting was a promise about all queries, including later ones, and nothing checked it.
+
+**Fix.** Such a query is refused unless it has `-- allow: public`. A guard needs no annotation, since it selects only constants. If a query
+is named `public`, the line still names that guard, so no stored guard is lost. A PostgreSQL source refuses a stored query alone, when it compiles
+the stored files. The simulated primary stores no `livejoin.toml`, so there the rule applies from the next deploy.
+
+**Not checked.** Whether the claim restricts the right rows.
+
+**Test.** `refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced` in `sql`.

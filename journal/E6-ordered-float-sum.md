@@ -1,0 +1,10 @@
+# E6: an ordered sum of floats differed from PostgreSQL's
+
+**Symptom.** `sum(x ORDER BY id)` of 1e16, 1 and -1e16 was 1, and is 0 in PostgreSQL.
+
+**Cause.** livejoin adds exactly, and ignored the order. PostgreSQL rounds after each row, so an order defines its result.
+
+**Fix.** A `sum` or `avg` of floats is refused if it or its window has `ORDER BY`. The message names `x::numeric`. Following the order would
+add up the whole group again for each change.
+
+**Test.** `refuse_an_ordered_sum_of_floats` in `sql`.
