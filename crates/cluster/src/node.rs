@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use livejoin_protocol::versioning::ProtocolVersion;
 use livejoin_protocol::{Address, Message};
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +92,16 @@ pub trait Node {
     /// Returns the work that a drain has yet to hand over, in any unit.
     fn count_undrained_work(&self) -> usize {
         0
+    }
+
+    /// On a log server, returns the protocol version of the committed application. Its handshakes announce that.
+    fn get_application_version(&self) -> Option<ProtocolVersion> {
+        None
+    }
+
+    /// Makes the active writer deploy its application at the cluster version `version`, unless that is reached.
+    fn request_cluster_version(&mut self, _version: ProtocolVersion) -> Result<(), &'static str> {
+        Err("this node is not a writer")
     }
 
     /// Returns the role's part of the operator's view.

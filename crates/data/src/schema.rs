@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use livejoin_progress::{ProtocolRange, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,6 +14,9 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
+    /// Selects the formats and the plans that all nodes use. An encoded application stores it in its first byte.
+    #[serde(skip)]
+    pub cluster_version: ProtocolVersion,
     /// In ascending order of id. Ids start at 1, and dropped tables leave gaps.
     pub tables: Vec<Table>,
     /// The copies of `tables` that the writer derives for the queries. No two have the same route.
@@ -106,6 +110,7 @@ pub struct Column {
 impl Default for Schema {
     fn default() -> Self {
         Self {
+            cluster_version: ProtocolRange::get_supported().max,
             tables: Vec::new(),
             routings: Vec::new(),
             replicated_routes: Vec::new(),
@@ -123,6 +128,11 @@ impl Default for Schema {
 }
 
 impl Schema {
+    /// Returns a schema without tables that continues the table ids and the cluster version of this one.
+    pub fn create_empty_successor(&self) -> Self {
+        Self { cluster_version: self.cluster_version, next_table_id: self.next_table_id, ..Self::default() }
+    }
+
     /// Returns whether the upstream database may have lost the commit at `position` of `timeline`.
     pub fn is_lost_upstream(&self, timeline: u32, position: u64) -> bool {
         self.upstream_forks

@@ -9,6 +9,7 @@ use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::replication::{CopyOutcome, ReplicationMessage};
+use livejoin_protocol::versioning::{ProtocolVersion, read_application_version};
 use livejoin_protocol::writer::WriterResponse;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -571,6 +572,10 @@ impl Node for LogServer {
             && self.is_in_contact
             && self.repair.is_complete(&self.replica)
             && !self.replica.storage.is_awaiting_startup_measurement()
+    }
+
+    fn get_application_version(&self) -> Option<ProtocolVersion> {
+        read_application_version(self.replica.get_state().application.as_ref()?)
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {

@@ -93,8 +93,12 @@ impl Collector {
             return None;
         }
         push_bounded(&mut self.history, reports.compute_figures(round.unix_time_ms, &nodes));
+        let is_absent = |index| reports.list_samples("log").all(|it| it.report.status.server_index != Some(index));
+        let absent_servers = self.log_servers.iter().enumerate().filter(|(index, _)| is_absent(*index));
         let mut snapshot = Snapshot {
             version,
+            cluster_version: reports.list_samples("log").filter_map(|sample| sample.report.cluster_version).max(),
+            absent_log_servers: absent_servers.map(|(index, address)| format!("index {index} at {address}")).collect(),
             problems: Vec::new(),
             history: self.history.iter().cloned().collect(),
             nodes,
@@ -104,7 +108,7 @@ impl Collector {
             reset_counts: reports.count_resets(),
             frontier_violation_count: reports.count_frontier_violations(),
         };
-        snapshot.problems = find_problems(&snapshot, &reports, &self.log_servers, &round.starts);
+        snapshot.problems = find_problems(&snapshot, &reports, &round.starts);
         Some(snapshot)
     }
 
@@ -144,6 +148,7 @@ impl Collector {
             mode: status.and_then(|status| status.state.clone().or(status.is_leader.then(|| "leader".to_owned()))),
             error: node.error.clone(),
             release: report.map(|report| report.release.clone()),
+            protocol_range: report.and_then(|report| report.protocol_range),
             uptime_ms: report.and(starts).map(|starts| round.unix_time_ms.saturating_sub(starts.start_unix_time_ms)),
             restart_count: starts.map_or(0, |starts| starts.restart_count),
             version,

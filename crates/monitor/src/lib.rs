@@ -8,6 +8,7 @@ mod problems;
 mod report;
 mod snapshot;
 mod summary;
+mod upgrade;
 
 pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round, STOPPED_NODE_DURATION};
 pub use problems::LAG_WARNING_MS;

@@ -79,11 +79,8 @@ impl Problems {
         self.add_list(&format!("Restarted repeatedly within {} minutes", RESTART_WINDOW.as_secs() / 60), descriptions);
     }
 
-    fn check_log(&mut self, reports: &Reports<'_>, log_servers: &[String]) {
-        let is_absent = |index| reports.list_samples("log").all(|it| it.report.status.server_index != Some(index));
-        let absent_servers = log_servers.iter().enumerate().filter(|(index, _)| is_absent(*index));
-        let absent_servers = absent_servers.map(|(index, address)| format!("index {index} at {address}"));
-        self.add_list("Log servers without a report", absent_servers);
+    fn check_log(&mut self, reports: &Reports<'_>, absent_servers: &[String]) {
+        self.add_list("Log servers without a report", absent_servers.iter());
         let copying_servers = reports.list_samples("log").filter(|sample| sample.report.status.shard_gap_count > 0);
         self.add_list("Copying shards from peers", copying_servers.map(|sample| sample.name));
     }
@@ -139,13 +136,12 @@ impl Problems {
 pub(crate) fn find_problems(
     snapshot: &Snapshot,
     reports: &Reports<'_>,
-    log_servers: &[String],
     starts: &BTreeMap<String, NodeStarts>,
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_roles(&snapshot.nodes);
     problems.check_staleness(reports);
-    problems.check_log(reports, log_servers);
+    problems.check_log(reports, &snapshot.absent_log_servers);
     problems.check_log_tags(reports);
     problems.check_frontiers(snapshot);
     problems.check_queries(reports);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_progress::Version;
+use livejoin_progress::{ProtocolRange, ProtocolVersion, Version};
 use serde::Deserialize;
 
 use crate::DelayCause;
@@ -25,6 +25,9 @@ pub struct Answer {
 pub struct NodeReport {
     #[serde(rename = "version")]
     pub(crate) release: String,
+    pub(crate) protocol_range: Option<ProtocolRange>,
+    /// Only a log server reports it.
+    pub(crate) cluster_version: Option<ProtocolVersion>,
     pub(crate) is_ready: bool,
     pub(crate) is_draining: bool,
     pub(crate) status: RoleStatus,

@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_progress::Version;
+use livejoin_progress::{ProtocolRange, ProtocolVersion, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The newest version of any log server.
     pub version: Option<Version>,
+    /// The protocol version that every node must support. `None` while no log server reports an application.
+    pub cluster_version: Option<ProtocolVersion>,
+    /// The index and the address of each log server without a report.
+    #[serde(default)]
+    pub absent_log_servers: Vec<String>,
     /// The most severe first. Empty if the cluster is healthy.
     pub problems: Vec<Problem>,
     /// Oldest first, and never empty. The last entry is current.
@@ -87,6 +92,7 @@ pub struct NodeSummary {
     pub mode: Option<String>,
     pub error: Option<String>,
     pub release: Option<String>,
+    pub protocol_range: Option<ProtocolRange>,
     /// It compares two machines' wall clocks.
     pub uptime_ms: Option<u64>,
     /// Within the last 5 minutes, as far as the collecting node has seen them.

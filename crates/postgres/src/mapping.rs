@@ -370,6 +370,7 @@ fn build_schema(
         tables.insert(table.id, table);
     }
     Ok(Schema {
+        cluster_version: previous.cluster_version,
         tables: tables.into_values().collect(),
         routings: Vec::new(),
         replicated_routes: Vec::new(),

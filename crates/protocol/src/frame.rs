@@ -6,9 +6,7 @@
 use std::convert::Infallible;
 
 use crate::Message;
-
-/// Nodes with different versions refuse each other's links. Increment it with every change to a message.
-pub const PROTOCOL_VERSION: u32 = 11;
+use crate::versioning::{ProtocolRange, ProtocolVersion, run_with_version};
 
 pub const FRAME_HEADER_BYTES: usize = 8;
 
@@ -27,18 +25,40 @@ pub enum FrameError {
 }
 
 /// Numbers and encodes the messages of one direction of a link.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct FrameEncoder {
+    version: ProtocolVersion,
     next_sequence_number: u32,
 }
 
+impl Default for FrameEncoder {
+    fn default() -> Self {
+        Self { version: ProtocolRange::get_supported().max, next_sequence_number: 0 }
+    }
+}
+
 impl FrameEncoder {
+    /// Switches to the negotiated `version`. `frames` holds all frames so far, which are encoded again if it differs.
+    pub fn set_version(&mut self, version: ProtocolVersion, frames: &mut Vec<u8>) -> Result<(), FrameError> {
+        if version == self.version {
+            return Ok(());
+        }
+        let mut decoder = FrameDecoder::new(self.version);
+        *self = Self { version, next_sequence_number: 0 };
+        let old_frames = std::mem::take(frames);
+        let mut input = old_frames.as_slice();
+        while let Some(DecodedFrame::Message(message)) = decoder.decode_frame(&mut input)? {
+            self.append_frame(&message, frames)?;
+        }
+        Ok(())
+    }
+
     /// Appends one frame to `output`, which is unchanged after an error.
     pub fn append_frame(&mut self, message: &Message, output: &mut Vec<u8>) -> Result<(), FrameError> {
         let start = output.len();
         output.extend_from_slice(&[0; 4]);
         output.extend_from_slice(&self.next_sequence_number.to_le_bytes());
-        append_value(message, output);
+        run_with_version(self.version, || append_value(message, output));
         let payload_bytes = output.len() - start - FRAME_HEADER_BYTES;
         if payload_bytes > PAYLOAD_BYTES_MAX {
             output.truncate(start);
@@ -58,12 +78,23 @@ pub enum DecodedFrame {
 }
 
 /// Checks and decodes the frames of one direction of a link.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct FrameDecoder {
+    version: ProtocolVersion,
     expected_sequence_number: u32,
 }
 
+impl Default for FrameDecoder {
+    fn default() -> Self {
+        Self::new(ProtocolRange::get_supported().max)
+    }
+}
+
 impl FrameDecoder {
+    pub fn new(version: ProtocolVersion) -> Self {
+        Self { version, expected_sequence_number: 0 }
+    }
+
     /// Removes the first frame from `input`. Returns `None`, and leaves `input` unchanged, if that frame is incomplete.
     pub fn decode_frame(&mut self, input: &mut &[u8]) -> Result<Option<DecodedFrame>, FrameError> {
         let Some((&[l0, l1, l2, l3, s0, s1, s2, s3], remainder)) = input.split_first_chunk::<FRAME_HEADER_BYTES>()
@@ -82,7 +113,7 @@ impl FrameDecoder {
         match received.wrapping_sub(expected).cast_signed() {
             ..0 => Ok(Some(DecodedFrame::Duplicate)),
             0 => {
-                let message = postcard::from_bytes_exact(payload)
+                let message = run_with_version(self.version, || postcard::from_bytes_exact(payload))
                     .map_err(|error| FrameError::MalformedPayload { reason: error.to_string() })?;
                 self.expected_sequence_number = expected.wrapping_add(1);
                 Ok(Some(DecodedFrame::Message(message)))
@@ -138,8 +169,8 @@ mod tests {
 
     /// Encodes three frames from `first_number`, delivers those at `indexes`, and returns the last outcome.
     fn decode_frames(first_number: u32, indexes: &[usize]) -> Result<Option<DecodedFrame>, FrameError> {
-        let mut encoder = FrameEncoder { next_sequence_number: first_number };
-        let mut decoder = FrameDecoder { expected_sequence_number: first_number };
+        let mut encoder = FrameEncoder { next_sequence_number: first_number, ..FrameEncoder::default() };
+        let mut decoder = FrameDecoder { expected_sequence_number: first_number, ..FrameDecoder::default() };
         let mut frames = vec![Vec::new(); 3];
         for (request_id, frame) in (0..).zip(&mut frames) {
             encoder.append_frame(&build_message(request_id), frame).unwrap();
@@ -155,6 +186,21 @@ mod tests {
             let (expected, received) = (first_number.wrapping_add(1), first_number.wrapping_add(2));
             assert_eq!(decode_frames(first_number, &[0, 2]), Err(FrameError::SequenceGap { expected, received }));
         }
+    }
+
+    #[test]
+    fn keep_the_queued_frames_when_the_version_changes() {
+        let (mut encoder, mut frames) = (FrameEncoder::default(), Vec::new());
+        let version = encoder.version - 1;
+        encoder.append_frame(&build_message(0), &mut frames).unwrap();
+        encoder.append_frame(&build_message(1), &mut frames).unwrap();
+        encoder.set_version(version, &mut frames).unwrap();
+        encoder.append_frame(&build_message(2), &mut frames).unwrap();
+        let (mut decoder, mut input) = (FrameDecoder::new(version), frames.as_slice());
+        for request_id in 0..3 {
+            assert_eq!(decoder.decode_frame(&mut input), Ok(Some(DecodedFrame::Message(build_message(request_id)))));
+        }
+        assert!(input.is_empty());
     }
 
     #[test]

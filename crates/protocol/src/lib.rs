@@ -12,6 +12,7 @@ pub mod part_batch;
 pub mod reader;
 pub mod record;
 pub mod replication;
+pub mod versioning;
 pub mod view;
 pub mod writer;
 pub mod writer_clock;

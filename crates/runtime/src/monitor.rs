@@ -5,12 +5,12 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use bytes::Bytes;
 use futures_util::future::join_all;
-use livejoin_monitor::{Answer, Collector, Round};
+use livejoin_monitor::{Answer, Collector, Round, Snapshot};
 use livejoin_protocol::Address;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -42,8 +42,8 @@ impl MemberSource {
 /// Dropping it ends the thread.
 pub(crate) struct Monitor {
     requests: mpsc::Sender<()>,
-    /// JSON, or `None` while idle and until the second round.
-    snapshots: watch::Receiver<Option<Bytes>>,
+    /// `None` while idle and until the second round.
+    snapshots: watch::Receiver<Option<Arc<Snapshot>>>,
 }
 
 impl Monitor {
@@ -66,12 +66,26 @@ impl Monitor {
         Ok(Self { requests, snapshots })
     }
 
-    pub async fn get_snapshot(&self) -> Result<Bytes, NodeStoppedError> {
+    pub async fn get_snapshot(&self) -> Result<Arc<Snapshot>, NodeStoppedError> {
         // A full queue already holds an equal request.
         _ = self.requests.try_send(());
         let mut snapshots = self.snapshots.clone();
         let snapshot = snapshots.wait_for(Option::is_some).await.ok().and_then(|snapshot| snapshot.clone());
         snapshot.ok_or(NodeStoppedError)
+    }
+
+    pub async fn wait_for_next_snapshot(&self) -> Result<Arc<Snapshot>, NodeStoppedError> {
+        let mut snapshots = self.snapshots.clone();
+        snapshots.mark_unchanged();
+        _ = self.requests.try_send(());
+        snapshots.changed().await.map_err(|_| NodeStoppedError)?;
+        self.get_snapshot().await
+    }
+
+    /// Returns a snapshot whose reports were all requested after this call. Those of the next one may be older.
+    pub async fn collect_snapshot(&self) -> Result<Arc<Snapshot>, NodeStoppedError> {
+        self.wait_for_next_snapshot().await?;
+        self.wait_for_next_snapshot().await
     }
 }
 
@@ -80,7 +94,7 @@ struct Worker {
     authenticator: Authenticator,
     log_servers: Vec<Address>,
     requests: mpsc::Receiver<()>,
-    snapshots: watch::Sender<Option<Bytes>>,
+    snapshots: watch::Sender<Option<Arc<Snapshot>>>,
 }
 
 impl Worker {
@@ -104,7 +118,7 @@ impl Worker {
                 starts,
             };
             if let Some(snapshot) = collector.add_round(round) {
-                self.snapshots.send_replace(Some(serde_json::to_vec(&snapshot)?.into()));
+                self.snapshots.send_replace(Some(Arc::new(snapshot)));
             }
             tokio::time::sleep_until((started_at + interval).into()).await;
             if self.requests.try_recv().is_ok() {

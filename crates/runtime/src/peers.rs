@@ -10,7 +10,7 @@ use livejoin_monitor::NodeReport;
 
 use crate::membership::{Identity, MembershipService, NodeState};
 use crate::report::request_report;
-use crate::transport::{Authenticator, Purpose};
+use crate::transport::{Authenticator, Purpose, Session};
 
 /// Exceeds the time for which a node can lose members before it notices that it is cut off itself.
 const RETENTION_PERIOD: Duration = Duration::from_secs(10);
@@ -60,7 +60,7 @@ impl Peers {
     /// Returns the report of the node at `address`, which need not be a member, or `None` after an error or a timeout.
     /// The timeout is `base_timeout` plus a few round trips to that node.
     pub async fn fetch_report(&self, address: &str, base_timeout: Duration) -> Option<NodeReport> {
-        let exchange = async |mut connection| request_report(&mut connection).await;
+        let exchange = async |mut session: Session| request_report(&mut session.connection).await;
         self.authenticator.run_exchange(address, Purpose::Reports, base_timeout, exchange).await.ok()
     }
 }

@@ -6,6 +6,7 @@
 use anyhow::ensure;
 use livejoin_cluster::{Node, Role};
 use livejoin_monitor::NodeReport;
+use livejoin_protocol::versioning::ProtocolRange;
 use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,13 +31,18 @@ impl<N: Node + 'static> Reporter<N> {
     }
 
     pub async fn describe_node(&self) -> Result<Value, NodeStoppedError> {
-        let (is_ready, status) =
-            self.handle.call(|node, environment| (node.is_ready(), node.get_status(environment))).await?;
+        let (is_ready, application_version, status) = self
+            .handle
+            .call(|node, environment| (node.is_ready(), node.get_application_version(), node.get_status(environment)))
+            .await?;
+        let protocol_range = ProtocolRange::get_supported();
         Ok(json!({
             "name": self.options.name,
             "role": self.role,
             "machine": self.options.machine,
             "version": env!("CARGO_PKG_VERSION"),
+            "protocol_range": protocol_range,
+            "cluster_version": application_version.and_then(|version| protocol_range.resolve_cluster_version(version)),
             "is_ready": is_ready,
             "is_draining": self.handle.is_draining(),
             "status": status,

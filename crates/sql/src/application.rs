@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
-use livejoin_progress::PositionGaps;
+use livejoin_progress::{PositionGaps, ProtocolRange};
 use serde::{Deserialize, Serialize};
 
 use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
@@ -22,9 +22,6 @@ use crate::source::{
 };
 use crate::time_zones::add_library_zones;
 use crate::type_name::collect_enum_types;
-
-/// The first byte of an encoded application. Version 1 has no routings, and is otherwise the same.
-const FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Application {
@@ -87,6 +84,7 @@ pub struct RefusedQuery {
     pub cause: CompileError,
 }
 
+/// As JSON, it follows one byte with the cluster version. The releases without a cluster version wrote 1 or 2 there.
 #[derive(Serialize, Deserialize)]
 struct EncodedApplication {
     #[serde(flatten)]
@@ -97,12 +95,15 @@ struct EncodedApplication {
 
 impl EncodedApplication {
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let body = match bytes.split_first() {
-            Some((1..=FORMAT_VERSION, body)) => body,
-            Some((&version, _)) => return Err(DecodeError::FormatVersion(version)),
-            None => return Err(DecodeError::Malformed("it has 0 bytes".to_owned())),
-        };
-        serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))
+        let (&version, body) =
+            bytes.split_first().ok_or_else(|| DecodeError::Malformed("it has 0 bytes".to_owned()))?;
+        let cluster_version = ProtocolRange::get_supported()
+            .resolve_cluster_version(version)
+            .ok_or(DecodeError::FormatVersion(version))?;
+        let mut encoded: Self =
+            serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        Arc::make_mut(&mut encoded.schema).cluster_version = cluster_version;
+        Ok(encoded)
     }
 }
 
@@ -116,7 +117,7 @@ pub enum UnknownQuery {
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the encoded application has format version {0}; this build reads versions 1 to {FORMAT_VERSION}")]
+    #[error("the application has cluster version {0}, and this release supports protocol {range}; install a newer release", range = ProtocolRange::get_supported())]
     FormatVersion(u8),
     #[error("the encoded application is malformed: {0}")]
     Malformed(String),
@@ -210,7 +211,7 @@ impl Application {
             schema: self.schema.clone(),
             queries_sql: self.queries_sql.clone(),
         };
-        let mut bytes = vec![FORMAT_VERSION];
+        let mut bytes = vec![self.schema.cluster_version];
         serde_json::to_writer(&mut bytes, &encoded).expect("a schema has only string keys");
         bytes
     }

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{
-    Bump, CLOCK_INPUT, Collation, DataType, Datum, EvaluationError, InputId, PartitionId, Row, Schema, SessionSettings,
-    TableId, append_datum, get_partition, parse_json,
+    Bump, CLOCK_INPUT, DataType, Datum, EvaluationError, InputId, PartitionId, Row, Schema, SessionSettings, TableId,
+    append_datum, get_partition, parse_json,
 };
+use livejoin_progress::ProtocolVersion;
 use serde_json::value::RawValue;
 use sqlparser::tokenizer::Token;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::binder::{BoundStatement, bind_statement};
 use crate::error::{Result, abbreviate_text, format_suggestion};
+use crate::fingerprint::{combine_fingerprints, compute_fingerprint, compute_signature_hash};
 use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
 use crate::optimizer::build_plan;
 use crate::plan::{Plan, Scalar, Variable};
@@ -34,11 +36,14 @@ pub type JsonObject = BTreeMap<String, Box<RawValue>>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Query {
     pub name: String,
-    /// A hash of the name, the statement, the guard, and the columns, collations and time zones that the plan reads.
-    /// Comments, formatting, the case of keywords and unrelated schema changes do not affect it.
+    /// A hash of the name, the statement, the guard, and the columns, collations and time zones that it references.
+    /// Comments, formatting, the case of keywords, the plan and unrelated schema changes do not affect it.
     pub fingerprint: u64,
-    /// A hash of what the plan depends on and the fingerprint omits, since it changes no result: table ids, routings,
+    /// A hash of the query's name, and of the names and types of its parameters and result columns.
+    pub signature_hash: u64,
+    /// A hash of what the plan depends on and the fingerprint omits, since it changes no result: table ids, partitioning, routings,
     /// and PostgreSQL's `NOT NULL`, type modifiers and enum labels. When only this changes, engines build the views again, and no client is reset.
+    /// It never leaves the process.
     pub plan_revision: u64,
     /// In the order of the encoded parameter row.
     pub parameters: Vec<Parameter>,
@@ -52,6 +57,7 @@ pub struct Query {
     /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
     partition_count: u32,
+    cluster_version: ProtocolVersion,
     settings: Arc<SessionSettings>,
 }
 
@@ -97,18 +103,10 @@ pub enum ParameterError {
 impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         text.error.clone().map_or(Ok(()), Err)?;
-        let BoundStatement {
-            variables,
-            block,
-            columns,
-            order,
-            settings_checksum,
-            collations,
-            clock,
-            field_names,
-            empty_table_names,
-            rounded_comparison_count,
-        } = bind_statement(schema, user_types, &text.tokens)?;
+        let statement = bind_statement(schema, user_types, &text.tokens)?;
+        let fingerprint = compute_fingerprint(schema, text, &statement);
+        let signature_hash = compute_signature_hash(text, &statement);
+        let BoundStatement { variables, block, columns, order, clock, .. } = statement;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
         let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
         clock.check_plan(&plan)?;
@@ -123,7 +121,8 @@ impl Query {
             |(name, variable): (String, &Variable)| ResultColumn { name, data_type: plan.get_type(*variable).clone() };
         let mut query = Self {
             name: text.name.clone(),
-            fingerprint: 0,
+            fingerprint,
+            signature_hash,
             plan_revision: 0,
             parameters: plan.parameters.iter().map(build_parameter).collect(),
             columns: names.into_iter().zip(&plan.output).map(build_column).collect(),
@@ -132,85 +131,25 @@ impl Query {
             plan,
             partition_value,
             partition_count: schema.partition_count,
+            cluster_version: schema.cluster_version,
             settings: schema.settings.clone(),
         };
-        let mut names =
-            Vec::from_iter(field_names.into_iter().chain(empty_table_names.iter().map(|it| format!("ONLY {it}"))));
-        names.extend((rounded_comparison_count > 0).then(|| format!("{rounded_comparison_count} rounded operands")));
-        query.fingerprint = query.compute_fingerprint(schema, text, settings_checksum, &collations, &names);
         query.plan_revision = query.compute_plan_revision(schema, text);
         Ok(query)
     }
 
-    /// Returns a hash of the query's name, and of the names and types of its parameters and result columns.
-    pub fn compute_signature_hash(&self) -> u64 {
-        let parameters =
-            self.parameters.iter().map(|it| format!(":{} {}\0", it.name, it.data_type.remove_constraints()));
-        let columns = self.columns.iter().map(|it| format!("{:?} {}\0", it.name, it.data_type.remove_constraints()));
-        xxh3_64(format!("{}\0{}", self.name, String::from_iter(parameters.chain(columns))).as_bytes())
-    }
-
     /// Only for [`crate::guard::apply_guard`], which checks the pair.
     pub(crate) fn attach_guard(mut self, guard: Self) -> Self {
-        self.fingerprint = xxh3_64([self.fingerprint, guard.fingerprint].map(u64::to_le_bytes).as_flattened());
+        self.fingerprint = combine_fingerprints(self.fingerprint, guard.fingerprint);
         self.guard = Some(Arc::new(guard));
         self
     }
 
-    fn compute_fingerprint(
-        &self,
-        schema: &Schema,
-        text: &QueryText,
-        settings_checksum: Option<u64>,
-        collations: &BTreeSet<Collation>,
-        names: &[String],
-    ) -> u64 {
-        let mut hasher = Xxh3::new();
-        let mut add_field = |field: &str| {
-            hasher.update(&(field.len() as u64).to_le_bytes());
-            hasher.update(field.as_bytes());
-        };
-        // A deployed constraint changes a query. One that a migration in PostgreSQL changes resets no client.
-        let includes_constraints = !schema.settings.is_from_database;
-        let format_type = |data_type: &DataType| {
-            let data_type = if includes_constraints { data_type.clone() } else { data_type.remove_constraints() };
-            serde_json::to_string(&data_type).expect("a type has no map")
-        };
-        add_field(&self.name);
-        add_field(&self.partition_count.to_string());
-        // A gateway keeps a view's partition for as long as the fingerprint exists.
-        if self.plan.list_scans().iter().any(|scan| scan.get_single_route().is_some()) {
-            add_field(&format!("{:?}", self.partition_value.as_ref().map(Scalar::list_variables)));
-        }
-        settings_checksum.iter().for_each(|checksum| add_field(&checksum.to_string()));
-        for token in &text.tokens {
-            add_field(&match &token.token {
-                Token::Word(word) => format!("\"{}", fold_identifier(&word.value, word.quote_style)),
-                other => other.to_string(),
-            });
-        }
-        self.parameters.iter().for_each(|parameter| add_field(&format_type(&parameter.data_type)));
-        self.columns
-            .iter()
-            .for_each(|column| add_field(&format!("{} {}", column.name, format_type(&column.data_type))));
-        let get_table = |id| schema.get_table(id).expect("the plan was built from this schema");
-        let used_columns = self.list_used_columns().into_iter().map(|(id, indexes)| (get_table(id), indexes));
-        let by_original_id =
-            used_columns.map(|(table, indexes)| (table.original_id.unwrap_or(table.id), (table, indexes)));
-        for (original_id, (table, indexes)) in BTreeMap::from_iter(by_original_id) {
-            add_field(&format!("{} {:?} {:?}", original_id.0, table.primary_key, table.partition_column));
-            for index in indexes {
-                let column = &table.columns[index];
-                let is_nullable = !includes_constraints || column.is_nullable;
-                add_field(&format!("{index} {} {is_nullable}", format_type(&column.data_type)));
-                if column.collation.is_some() || column.foreign_type.is_some() {
-                    add_field(&format!("{:?} {:?}", column.collation, column.foreign_type));
-                }
-            }
-        }
-        collations.iter().for_each(|collation| add_field(&collation.get_fingerprint().to_string()));
-        names.iter().for_each(|name| add_field(name));
-        hasher.digest()
+    /// Returns whether the views of `previous`, which has the same fingerprint, can keep running for this query.
+    pub fn has_same_plan(&self, previous: &Self) -> bool {
+        self.plan_revision == previous.plan_revision
+            && (self.cluster_version == previous.cluster_version
+                || self.plan == previous.plan && self.partition_value == previous.partition_value)
     }
 
     fn compute_plan_revision(&self, schema: &Schema, text: &QueryText) -> u64 {
@@ -232,8 +171,11 @@ impl Query {
             .map(|data_type| data_type.get_element_type().unwrap_or(data_type))
             .filter(|data_type| matches!(data_type, DataType::Enum(enum_type) if is_named(&enum_type.name)))
             .collect();
+        let partition_parameters = self.partition_value.iter().flat_map(Scalar::list_variables);
+        let partition_parameters = Vec::from_iter(partition_parameters.map(Variable::get_index));
         xxh3_64(
-            &serde_json::to_vec(&(columns, named_enums, self.get_inputs(PartitionId(0)))).expect("a type has no map"),
+            &serde_json::to_vec(&(columns, named_enums, partition_parameters, self.get_inputs(PartitionId(0))))
+                .expect("a type has no map"),
         )
     }
 

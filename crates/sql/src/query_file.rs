@@ -7,7 +7,7 @@ use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_comment, parse_annotation, split_key};
 use crate::error::{Result, SqlError, bail};
 use crate::query::has_claim_prefix;
-use crate::tokens::tokenize_text;
+use crate::tokens::{TokenNormalizer, tokenize_text};
 
 /// After `-- allow:`, states that a query needs no claim and no guard, unless a query has this name.
 const PUBLIC_KEYWORD: &str = "public";
@@ -23,6 +23,8 @@ pub(crate) struct QueryText {
     pub is_public: bool,
     /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
     pub tokens: Vec<TokenWithSpan>,
+    /// The text of each of `tokens`, with words folded and quoted.
+    pub normalized_tokens: Vec<String>,
     /// Refuses this query alone, so that the other queries of a stored application still compile.
     pub error: Option<SqlError>,
 }
@@ -64,11 +66,13 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
     }
     refuse_malformed_annotations(&mut queries, comments);
     let has_public_keyword = queries.iter().all(|query| query.name != PUBLIC_KEYWORD);
+    let mut normalizer = TokenNormalizer::new(text);
     for query in &mut queries {
         if has_public_keyword && query.declared_guard_parameters.is_empty() {
             query.is_public = query.guard.take_if(|(name, _)| name == PUBLIC_KEYWORD).is_some();
         }
         query.tokens.pop_if(|token| token.token == Token::SemiColon);
+        query.normalized_tokens = query.tokens.iter().map(|token| normalizer.normalize_token(token)).collect();
         if query.tokens.is_empty() {
             query.error = Some(SqlError::new(query.location, format!("query \"{}\" has no statement", query.name)));
         }
@@ -116,8 +120,17 @@ fn apply_annotation(
             if let Some(other) = queries.iter().find(|query| query.name == name) {
                 bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
             }
-            let (guard, declared_guard_parameters, is_public, tokens, error) = Default::default();
-            queries.push(QueryText { name, location, guard, declared_guard_parameters, is_public, tokens, error });
+            let (guard, declared_guard_parameters, is_public, tokens, normalized_tokens, error) = Default::default();
+            queries.push(QueryText {
+                name,
+                location,
+                guard,
+                declared_guard_parameters,
+                is_public,
+                tokens,
+                normalized_tokens,
+                error,
+            });
         }
         Some(Annotation::Allow { name, parameters }) => {
             let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty()) else {

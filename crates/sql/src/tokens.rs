@@ -62,6 +62,43 @@ pub(crate) fn is_keyword(token: &Token, keyword: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
 }
 
+/// Returns the text of tokens from their source, so that it does not depend on how the parser library prints them.
+pub(crate) struct TokenNormalizer<'a> {
+    remainder: std::str::Chars<'a>,
+    /// The start of `remainder`.
+    location: Location,
+}
+
+impl<'a> TokenNormalizer<'a> {
+    pub fn new(source: &'a str) -> Self {
+        Self { remainder: source.chars(), location: Location::new(1, 1) }
+    }
+
+    /// `token` must follow the tokens of earlier calls.
+    pub fn normalize_token(&mut self, token: &TokenWithSpan) -> String {
+        match &token.token {
+            Token::Word(word) => quote_identifier(&fold_identifier(&word.value, word.quote_style)),
+            Token::Placeholder(name) => name.clone(),
+            _ => {
+                self.read_until(token.span.start);
+                self.read_until(token.span.end).to_owned()
+            }
+        }
+    }
+
+    fn read_until(&mut self, end: Location) -> &'a str {
+        let text = self.remainder.as_str();
+        while self.location < end
+            && let Some(character) = self.remainder.next()
+        {
+            let Location { line, column } = self.location;
+            self.location =
+                if character == '\n' { Location::new(line + 1, 1) } else { Location::new(line, column + 1) };
+        }
+        &text[..text.len() - self.remainder.as_str().len()]
+    }
+}
+
 /// Reads a slice of tokens that has no whitespace.
 #[derive(Clone, Copy)]
 pub(crate) struct Cursor<'a> {

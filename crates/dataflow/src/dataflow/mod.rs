@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use livejoin_data::{CLOCK_INPUT, Change, ChangeReader, InputId, PartitionId};
 use livejoin_progress::{Frontiers, Version};
-use livejoin_sql::Application;
+use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
@@ -73,7 +73,7 @@ pub struct Dataflow {
     limits: Limits,
     programs: BTreeMap<u64, Rc<Program>>,
     /// By fingerprint, as `programs`.
-    plan_revisions: BTreeMap<u64, u64>,
+    queries: BTreeMap<u64, Arc<Query>>,
     inputs: Inputs,
     resources: Resources,
     consolidator: Consolidator,
@@ -97,7 +97,7 @@ impl Dataflow {
         let mut dataflow = Self {
             limits,
             programs: BTreeMap::new(),
-            plan_revisions: BTreeMap::new(),
+            queries: BTreeMap::new(),
             inputs: Inputs::default(),
             resources: Resources::new(KeyedHasher::new(secret)),
             consolidator: Consolidator::default(),
@@ -115,14 +115,14 @@ impl Dataflow {
         dataflow
     }
 
-    /// Ends and returns the views whose fingerprint `application` lacks, or has with another plan revision. All other
+    /// Ends and returns the views whose fingerprint `application` lacks, or has with another plan. All other
     /// views keep running, and later steps build missing indexes from the stored rows.
     pub fn set_application(&mut self, application: Arc<Application>) -> Vec<ViewId> {
         let (schema, hasher) = (application.get_schema(), self.resources.hasher);
         let mut kept_programs = self.programs.clone();
         kept_programs.retain(|fingerprint, _| {
             let query = application.get_query_by_fingerprint(*fingerprint);
-            query.is_some_and(|query| query.plan_revision == self.plan_revisions[fingerprint])
+            query.is_some_and(|query| query.has_same_plan(&self.queries[fingerprint]))
         });
         let shared_orders = SharedOrders::from_application(&application);
         let programs = application.list_queries().iter().map(|query| {
@@ -137,7 +137,7 @@ impl Dataflow {
         for query in application.list_queries() {
             self.programs[&query.fingerprint].is_guard.set(application.is_guard(query));
         }
-        self.plan_revisions = application.list_queries().iter().map(|it| (it.fingerprint, it.plan_revision)).collect();
+        self.queries = application.list_queries().iter().map(|it| (it.fingerprint, it.clone())).collect();
         self.inputs.set_programs(self.programs.values().map(Rc::as_ref), &self.resources);
         let removed = self.instances.iter().filter(|(_, it)| !kept_programs.contains_key(&it.plan.fingerprint));
         self.remove_instances(removed.map(|(instance, _)| instance).collect())

@@ -31,7 +31,7 @@ pub(crate) struct OutputDefinition {
     /// Empty for an unordered result, which is then sorted by row id.
     pub order: RowOrder,
     pub is_ordered: bool,
-    /// See [`livejoin_sql::Query::compute_signature_hash`].
+    /// See [`livejoin_sql::Query::signature_hash`].
     pub signature_hash: u64,
     pub limits: Limits,
     pub hasher: KeyedHasher,

@@ -55,7 +55,7 @@ pub(crate) fn compile_program(
             columns: Vec::new(),
             order: RowOrder::default(),
             is_ordered,
-            signature_hash: query.compute_signature_hash(),
+            signature_hash: query.signature_hash,
             limits,
             hasher,
         },

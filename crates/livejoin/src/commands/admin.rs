@@ -1,4 +1,4 @@
-//! `livejoin deploy`, `livejoin rewind` and `livejoin failover`: requests to the active primary.
+//! `livejoin deploy`, `rewind`, `failover` and `finalize-upgrade`: requests to the active primary.
 
 use std::path::PathBuf;
 
@@ -97,6 +97,12 @@ pub async fn run_failover(options: FailoverOptions) -> anyhow::Result<()> {
     let key = options.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let version = primary.post_idempotent_request("admin/failover", json!({"lag": options.lag}), &key).await?;
     println!("{} stepped down at version {version}.", primary.url);
+    Ok(())
+}
+
+pub async fn finalize_upgrade(options: ConnectionOptions) -> anyhow::Result<()> {
+    let cluster_version = connect_primary(options).await?.finalize_upgrade().await?;
+    println!("The cluster version is {cluster_version}.");
     Ok(())
 }
 

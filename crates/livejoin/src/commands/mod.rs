@@ -42,6 +42,8 @@ pub enum Command {
     Rewind(admin::RewindOptions),
     /// Promote the standby primary, optionally as a stale replica
     Failover(admin::FailoverOptions),
+    /// Enable the new formats after all nodes are upgraded; no rollback is possible afterwards
+    FinalizeUpgrade(connection::ConnectionOptions),
     /// Copy the application and all rows of a running cluster to a file
     Backup(livejoin_backup::BackupOptions),
     /// Write a backup into an empty log
@@ -75,6 +77,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Deploy(options) => admin::run_deploy(options).await,
         Command::Rewind(options) => admin::run_rewind(options).await,
         Command::Failover(options) => admin::run_failover(options).await,
+        Command::FinalizeUpgrade(options) => admin::finalize_upgrade(options).await,
         Command::Backup(options) => livejoin_backup::run_backup(options).await,
         Command::Restore(options) => livejoin_backup::run_restore(options).await,
         Command::Primary(options) => livejoin_primary::run_primary(options).await,

@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use livejoin_monitor::{NodeState, Snapshot};
-use livejoin_progress::Version;
+use livejoin_progress::{ProtocolVersion, Version};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::connection::Connection;
@@ -74,6 +75,17 @@ impl ActivePrimary {
         outcome.map_err(|error| anyhow!("{error:#}\nTo repeat this request safely, add --idempotency-key {key}"))
     }
 
+    /// Returns the cluster version.
+    pub async fn finalize_upgrade(&self) -> anyhow::Result<ProtocolVersion> {
+        #[derive(Deserialize)]
+        struct UpgradeAnswer {
+            cluster_version: ProtocolVersion,
+        }
+        let request = self.create_post("admin/finalize-upgrade", &Value::Null);
+        let response = request.send().await.context("the outcome is unknown; repeating the command is safe")?;
+        Ok(read_answer::<UpgradeAnswer>(response).await?.cluster_version)
+    }
+
     /// Waits until every ready gateway has reached `version`.
     pub async fn wait_for_gateways(&self, version: Version) -> anyhow::Result<()> {
         let poll_gateways = async {
@@ -100,7 +112,7 @@ impl ActivePrimary {
 
 async fn send_post(request: RequestBuilder, path: &str) -> anyhow::Result<Version> {
     let response = request.send().await.with_context(|| format!("the outcome of POST /v1/{path} is unknown"))?;
-    Ok(read_answer(response).await?.version)
+    Ok(read_answer::<Answer>(response).await?.version)
 }
 
 #[derive(Deserialize)]
@@ -112,11 +124,11 @@ struct Answer {
     lsn_offset: Option<u64>,
 }
 
-async fn read_answer(response: reqwest::Response) -> anyhow::Result<Answer> {
+async fn read_answer<T: DeserializeOwned>(response: reqwest::Response) -> anyhow::Result<T> {
     #[derive(Deserialize)]
     #[serde(untagged)]
-    enum Body {
-        Success(Answer),
+    enum Body<T> {
+        Success(T),
         Failure { error: Failure },
     }
     #[derive(Deserialize)]

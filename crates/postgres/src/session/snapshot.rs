@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use livejoin_data::Schema;
 
 use super::Session;
 use super::catalog_watcher::{LOCK_TIMEOUT_SQL, read_mapping};
@@ -75,8 +74,7 @@ impl Session<'_> {
         let publication = &self.config.slot_name;
         let table_states = RevertGuard::read_initial_states(&mut self.control, &mapping.tables, publication).await?;
         let lsn = self.create_slot(has_slot).await?;
-        let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
-        let unused_ids = Schema { next_table_id, ..Schema::default() };
+        let unused_ids = self.link.call(|ingest| ingest.get_deployed_schema().create_empty_successor()).await?;
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
         let refusals = mapping.application.get_schema().query_refusals.clone();
         // A reload omits a locked table, so that the queries of the others continue.

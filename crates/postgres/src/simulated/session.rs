@@ -214,7 +214,7 @@ impl Step<'_, '_> {
 
     fn start_staging(&mut self, sources: &Sources) -> Result<Phase> {
         let lsn = self.connection.create_slot().ok_or_else(|| create_error("the slot exists"))?;
-        let unused_ids = Schema { next_table_id: self.ingest.get_deployed_schema().next_table_id, ..Schema::default() };
+        let unused_ids = self.ingest.get_deployed_schema().create_empty_successor();
         let mapping = self.build_mapping(&sources.current, &unused_ids);
         self.ingest.start_staging(&mapping);
         let copies =

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use livejoin_data::TableId;
-use livejoin_progress::Version;
+use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
 
 use crate::generated::KnownExpressions;
@@ -52,6 +52,8 @@ pub(super) struct Deployment {
     /// The ends of the deploys that were requested through the API, until they are fetched.
     outcomes: BTreeMap<DeployId, Result<Version, String>>,
     last_id: DeployId,
+    /// A lower bound on the cluster version at which the session compiles the files.
+    requested_cluster_version: ProtocolVersion,
     /// Whether the session has to compile the files again.
     pub has_new_sources: bool,
     /// Why the directory cannot be deployed. The session keeps trying, unless the directory lacks a deployed guard.
@@ -90,6 +92,7 @@ impl Deployment {
             promoted_id: None,
             outcomes: BTreeMap::new(),
             last_id: DIRECTORY_DEPLOY_ID,
+            requested_cluster_version: 0,
             has_new_sources: false,
             directory_error,
         }
@@ -128,6 +131,17 @@ impl Deployment {
         self.pending.push((self.last_id, DeployedFiles { history, source }));
         self.has_new_sources = true;
         self.last_id
+    }
+
+    pub fn get_requested_cluster_version(&self) -> ProtocolVersion {
+        self.requested_cluster_version
+    }
+
+    pub fn request_cluster_version(&mut self, version: ProtocolVersion) {
+        if version > self.requested_cluster_version {
+            self.requested_cluster_version = version;
+            self.has_new_sources = true;
+        }
     }
 
     /// Notes that the pending deploy compiles.

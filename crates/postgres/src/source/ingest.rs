@@ -292,10 +292,11 @@ impl Ingest<'_> {
         self.writer.is_confirmed(confirmation_id)
     }
 
-    /// Returns the deployed tables, with the first id that has never held rows.
+    /// Returns the deployed tables, with the first id that has never held rows and the requested cluster version.
     pub fn get_deployed_schema(&self) -> Schema {
         let schema = self.replica.get_application().map(|it| Schema::clone(it.get_schema())).unwrap_or_default();
-        Schema { next_table_id: schema.next_table_id.max(self.active.origin.next_table_id), ..schema }
+        let cluster_version = schema.cluster_version.max(self.active.deployment.get_requested_cluster_version());
+        Schema { cluster_version, next_table_id: schema.next_table_id.max(self.active.origin.next_table_id), ..schema }
     }
 
     pub fn get_resume_point(&self) -> Option<ResumePoint> {

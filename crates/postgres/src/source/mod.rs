@@ -20,7 +20,7 @@ mod ticks;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
-use livejoin_progress::Version;
+use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
@@ -332,6 +332,11 @@ impl Node for Source {
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
         self.node.start_draining();
+    }
+
+    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {
+        self.active.as_mut().ok_or("this source is a standby")?.deployment.request_cluster_version(version);
+        Ok(())
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_data::Schema;
+use livejoin_progress::ProtocolVersion;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
@@ -86,6 +87,8 @@ struct Active {
     executor: Executor,
     /// False until the routings of the log's application have been compared with its queries.
     are_routings_checked: bool,
+    /// A lower bound on the cluster version of the next planned schema.
+    requested_cluster_version: ProtocolVersion,
     /// Whether the deploy of the directory waits for the backfill of its routings.
     is_directory_postponed: bool,
     barrier: Option<Barrier>,
@@ -227,6 +230,7 @@ impl<Caller> Primary<Caller> {
                     self.active = Some(Active {
                         executor: Executor::new(self.config.seed, environment.get_time()),
                         are_routings_checked: false,
+                        requested_cluster_version: 0,
                         is_directory_postponed: false,
                         barrier: None,
                         is_advance_requested: false,
@@ -332,6 +336,14 @@ impl<Caller> Node for Primary<Caller> {
 
     fn is_drained(&self) -> bool {
         self.queue.is_empty() && self.delivery.is_none()
+    }
+
+    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {
+        self.get_generation()?;
+        let active = self.get_active_mut();
+        active.requested_cluster_version = version;
+        active.are_routings_checked = false;
+        Ok(())
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

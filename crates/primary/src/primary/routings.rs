@@ -37,6 +37,7 @@ impl<Caller> Primary<Caller> {
             position: self.get_deploy_position(),
         };
         let mut schema = Schema::clone(application.get_schema());
+        schema.cluster_version = schema.cluster_version.max(self.get_active().requested_cluster_version);
         deploy.plan_routings(&mut schema, required);
         schema
     }

@@ -4,6 +4,7 @@ mod connection;
 mod dashboard;
 mod server;
 mod tls;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 pub use connection::HttpConnection;
 use livejoin_cluster::Node;
@@ -43,6 +44,7 @@ pub(crate) fn build_router<N: Node + 'static>(
         .route("/v1/node", get(serve_status))
         .route("/v1/members", get(serve_members))
         .route("/v1/cluster", get(serve_snapshot))
+        .route("/v1/admin/finalize-upgrade", post(upgrade::finalize_upgrade))
         .route_layer(from_fn_with_state(state.clone(), require_admin_token))
         .route("/metrics", get(serve_metrics))
         .route("/healthz", get(serve_health))
@@ -101,6 +103,5 @@ async fn serve_status<N: Node + 'static>(State(state): SharedState<N>) -> Result
 }
 
 async fn serve_snapshot<N>(State(state): SharedState<N>) -> Result<Response, NodeStoppedError> {
-    let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")];
-    Ok((headers, state.monitor.get_snapshot().await?).into_response())
+    Ok(([(CACHE_CONTROL, "no-store")], Json(state.monitor.get_snapshot().await?)).into_response())
 }

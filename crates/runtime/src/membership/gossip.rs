@@ -6,12 +6,13 @@ use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::{Duration, Instant};
 
 use foca::{AccumulatingRuntime, Codec, Foca, NoCustomBroadcast, OwnedNotification, PeriodicParams, State};
+use livejoin_protocol::versioning::{ProtocolRange, ProtocolVersion};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::identity::{GossipCodec, Identity, NodeState, encode_value};
+use super::identity::{GossipCodec, Identity, NodeState};
 use super::starts::StartHistory;
 
 /// Fits an Ethernet frame, with the authentication tag and some encapsulation.
@@ -36,6 +37,9 @@ enum Timer {
 
 pub(super) struct Gossip {
     swim: Foca<Identity, GossipCodec, SmallRng, NoCustomBroadcast>,
+    codec: GossipCodec,
+    /// The version of `codec` when this node last announced its identity.
+    announced_version: ProtocolVersion,
     output: AccumulatingRuntime<Identity>,
     /// Keyed by deadline and insertion number.
     timers: BTreeMap<(Instant, u64), Timer>,
@@ -46,7 +50,7 @@ pub(super) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(identity: Identity, seed: u64) -> Self {
+    pub fn new(identity: Identity, range: ProtocolRange, seed: u64) -> Self {
         let config = foca::Config {
             probe_period: PROBE_INTERVAL,
             probe_rtt: PROBE_TIMEOUT,
@@ -62,8 +66,11 @@ impl Gossip {
             }),
             ..foca::Config::simple()
         };
+        let codec = GossipCodec::new(range);
         Self {
-            swim: Foca::new(identity, config, SmallRng::seed_from_u64(seed), GossipCodec),
+            swim: Foca::new(identity, config, SmallRng::seed_from_u64(seed), codec.clone()),
+            announced_version: codec.get_version(),
+            codec,
             output: AccumulatingRuntime::new(),
             timers: BTreeMap::new(),
             timer_count: 0,
@@ -113,6 +120,19 @@ impl Gossip {
         self.has_changed = true;
     }
 
+    /// Encodes later gossip at the cluster version `version`, or at a higher one.
+    pub fn raise_version(&mut self, version: ProtocolVersion) {
+        self.codec.raise_version(version);
+        self.announce_version();
+    }
+
+    /// Announces the identity again after the version has risen, since the peers' copies lack the new fields.
+    fn announce_version(&mut self) {
+        if std::mem::replace(&mut self.announced_version, self.codec.get_version()) < self.codec.get_version() {
+            self.replace_identity(self.get_identity().state, self.get_identity().generation + 1);
+        }
+    }
+
     pub fn leave_cluster(&mut self) {
         log_error(self.swim.leave_cluster(&mut self.output));
     }
@@ -124,12 +144,17 @@ impl Gossip {
 
     /// foca ignores a probe of this node's earlier identity, so a peer that missed a state change would declare the
     /// node down. The answer to the readdressed probe gives that peer the current identity instead.
-    fn readdress_probe(&self, mut datagram: &[u8]) -> Option<Vec<u8>> {
-        let header = GossipCodec.decode_header(&mut datagram).ok()?;
+    fn readdress_probe(&mut self, mut datagram: &[u8]) -> Option<Vec<u8>> {
+        let header = self.codec.decode_header(&mut datagram).ok()?;
         let identity = self.get_identity();
         let is_stale = header.dst.id == identity.id && header.dst.generation < identity.generation;
-        (is_stale && matches!(header.message, foca::Message::Ping(_)))
-            .then(|| [&encode_value(&foca::Header { dst: identity.clone(), ..header }), datagram].concat())
+        if !is_stale || !matches!(header.message, foca::Message::Ping(_)) {
+            return None;
+        }
+        let (header, mut readdressed) = (foca::Header { dst: identity.clone(), ..header }, Vec::new());
+        self.codec.encode_header(&header, &mut readdressed).ok()?;
+        readdressed.extend_from_slice(datagram);
+        Some(readdressed)
     }
 
     /// Fires the timers that are due, and returns the next deadline. Call it after every input.
@@ -138,6 +163,7 @@ impl Gossip {
             let timer = entry.remove();
             self.handle_timer(timer);
         }
+        self.announce_version();
         // A change of identity stops foca's probes until its next list of updates, even an empty one.
         self.apply_entries([], false);
         while let Some((delay, timer)) = self.output.to_schedule() {

@@ -1,10 +1,13 @@
 //! What gossip says about a node, and its encoding.
 
+use std::cell::Cell;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use bytes::{Buf, BufMut};
 use livejoin_cluster::Role;
+use livejoin_protocol::versioning::{ProtocolRange, ProtocolVersion, run_with_version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,7 +24,7 @@ pub(crate) enum NodeState {
 }
 
 /// Immutable: a node changes its state by announcing a new identity with a higher `generation`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     /// A hash of `name`, which makes foca's linear searches compare integers.
     #[serde(with = "postcard::fixint::le")]
@@ -54,6 +57,14 @@ impl Identity {
     }
 }
 
+/// A copy that has passed through an earlier protocol version lacks the newer fields, and is still the same identity.
+impl PartialEq for Identity {
+    fn eq(&self, other: &Self) -> bool {
+        let get_key = |node: &Self| (node.id, node.generation, node.start_unix_time_us, node.address, node.state);
+        get_key(self) == get_key(other)
+    }
+}
+
 impl foca::Identity for Identity {
     type Addr = u64;
 
@@ -70,35 +81,66 @@ impl foca::Identity for Identity {
     }
 }
 
-/// foca's own postcard codec needs another major version of postcard.
-pub(super) struct GossipCodec;
-
-pub(super) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("gossip messages are serializable")
+pub(super) fn encode_value(value: &impl Serialize, version: ProtocolVersion) -> Vec<u8> {
+    run_with_version(version, || postcard::to_vec(value)).expect("gossip messages are serializable")
 }
 
-fn take_value<T: DeserializeOwned>(mut buffer: impl Buf) -> std::io::Result<T> {
-    let (value, remainder) = postcard::take_from_bytes(buffer.chunk()).map_err(std::io::Error::other)?;
-    buffer.advance(buffer.chunk().len() - remainder.len());
-    Ok(value)
+/// Encodes at the highest cluster version that this node has seen, since a datagram has no handshake. Each value starts with
+/// its version, because foca keeps encoded updates for later datagrams. Clones share their version.
+#[derive(Clone)]
+pub(super) struct GossipCodec {
+    range: ProtocolRange,
+    version: Rc<Cell<ProtocolVersion>>,
+}
+
+impl GossipCodec {
+    pub fn new(range: ProtocolRange) -> Self {
+        Self { range, version: Rc::new(Cell::new(range.min)) }
+    }
+
+    pub fn get_version(&self) -> ProtocolVersion {
+        self.version.get()
+    }
+
+    pub fn raise_version(&self, version: ProtocolVersion) {
+        self.version.set(self.get_version().max(version));
+    }
+
+    fn write_value(&self, value: &impl Serialize, buffer: impl BufMut) -> std::io::Result<()> {
+        let version = self.get_version();
+        buffer.writer().write_all(&encode_value(&(version, value), version))
+    }
+
+    /// Adopts the value's version, so that this node relays the value with all its fields.
+    fn take_value<T: DeserializeOwned>(&self, mut buffer: impl Buf) -> std::io::Result<T> {
+        let version = buffer.try_get_u8()?;
+        if !self.range.contains_version(version) {
+            return Err(std::io::Error::other(format!("gossip of protocol {version} is outside of {}", self.range)));
+        }
+        let (value, remainder) =
+            run_with_version(version, || postcard::take_from_bytes(buffer.chunk())).map_err(std::io::Error::other)?;
+        buffer.advance(buffer.chunk().len() - remainder.len());
+        self.raise_version(version);
+        Ok(value)
+    }
 }
 
 impl foca::Codec<Identity> for GossipCodec {
     type Error = std::io::Error;
 
     fn encode_header(&mut self, header: &foca::Header<Identity>, buffer: impl BufMut) -> std::io::Result<()> {
-        buffer.writer().write_all(&encode_value(header))
+        self.write_value(header, buffer)
     }
 
     fn decode_header(&mut self, buffer: impl Buf) -> std::io::Result<foca::Header<Identity>> {
-        take_value(buffer)
+        self.take_value(buffer)
     }
 
     fn encode_member(&mut self, member: &foca::Member<Identity>, buffer: impl BufMut) -> std::io::Result<()> {
-        buffer.writer().write_all(&encode_value(member))
+        self.write_value(member, buffer)
     }
 
     fn decode_member(&mut self, buffer: impl Buf) -> std::io::Result<foca::Member<Identity>> {
-        take_value(buffer)
+        self.take_value(buffer)
     }
 }

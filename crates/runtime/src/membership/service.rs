@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use livejoin_cluster::Member;
 use livejoin_monitor::NodeStarts;
 use livejoin_protocol::Address;
-use livejoin_protocol::frame::PROTOCOL_VERSION;
+use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, run_with_version};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +21,7 @@ use super::gossip::{DATAGRAM_BYTES_MAX, Entry, Gossip};
 use super::identity::{Identity, NodeState, encode_value};
 use super::view::{EngineView, get_sync_interval};
 use crate::NodeOptions;
-use crate::transport::{Authenticator, Connection, Purpose};
+use crate::transport::{Authenticator, HandshakeError, Purpose, Session};
 
 const TAG_BYTES: usize = blake3::OUT_LEN;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,10 +52,10 @@ pub(crate) struct MembershipService {
 impl MembershipService {
     pub fn new(options: &NodeOptions, identity: Identity, socket: UdpSocket, authenticator: Authenticator) -> Self {
         Self {
-            gossip: RefCell::new(Gossip::new(identity, rand::random())),
+            gossip: RefCell::new(Gossip::new(identity, ProtocolRange::get_supported(), rand::random())),
             view: RefCell::default(),
             socket,
-            datagram_key: options.cluster_secret.derive_key(&format!("livejoin gossip v{PROTOCOL_VERSION}")),
+            datagram_key: options.cluster_secret.derive_key("livejoin gossip"),
             authenticator,
             seeds: options.log_servers.clone(),
             poll_request: Notify::new(),
@@ -142,30 +143,36 @@ impl MembershipService {
         }
     }
 
-    /// Syncs with the seeds forever.
-    pub async fn run_syncs(&self) {
+    /// Syncs with the seeds until one proves that this node is too old for the cluster version.
+    pub async fn run_syncs(&self) -> anyhow::Result<Infallible> {
         let mut seeds = self.seeds.clone();
         seeds.shuffle(&mut rand::rng());
-        self.join_cluster(&mut seeds).await;
+        self.join_cluster(&mut seeds).await?;
         let mut was_different = true;
-        for seed in seeds.iter().cycle() {
+        loop {
+            let seed = &seeds[0];
             let interval = get_sync_interval(self.gossip.borrow().get_node_count(), was_different);
             tokio::time::sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
             match self.sync_with_seed(seed).await {
                 Ok(is_different) => was_different = is_different,
+                Err(error) if is_node_too_old(&error) => return Err(error),
                 Err(error) => tracing::debug!(seed, "membership sync failed: {error:#}"),
             }
+            seeds.rotate_left(1);
         }
     }
 
-    async fn join_cluster(&self, seeds: &mut [Address]) {
+    async fn join_cluster(&self, seeds: &mut [Address]) -> anyhow::Result<()> {
         let mut warning_time = Instant::now() + UNREACHABLE_WARNING_INTERVAL / 5;
         let mut retry_delay = INITIAL_RETRY_DELAY;
         loop {
             let syncs = seeds.iter().take(INITIAL_SEED_COUNT).map(|seed| self.sync_with_seed(seed));
-            let results = futures_util::future::join_all(syncs).await;
+            let mut results = futures_util::future::join_all(syncs).await;
+            if let Some(index) = results.iter().position(|result| result.as_ref().is_err_and(is_node_too_old)) {
+                return results.swap_remove(index).map(drop);
+            }
             if results.iter().any(Result::is_ok) {
-                return;
+                return Ok(());
             }
             if let Some(Err(error)) = results.first().filter(|_| Instant::now() >= warning_time) {
                 tracing::warn!(log_server = seeds[0], "cannot join the cluster: {error:#}");
@@ -179,44 +186,58 @@ impl MembershipService {
 
     /// Returns whether the two lists differed.
     async fn sync_with_seed(&self, seed: &str) -> anyhow::Result<bool> {
-        let exchange_lists = async |mut connection: Connection| {
+        let exchange_lists = async |mut session: Session| {
+            self.adopt_cluster_version(&session);
             let request = self.update_gossip(|gossip| (gossip.get_identity().clone(), gossip.compute_digest()));
-            send_value(&mut connection, &request).await?;
-            let answer: Option<Vec<Entry>> = receive_value(&mut connection).await?;
+            send_value(&mut session, &request).await?;
+            let answer: Option<Vec<Entry>> = receive_value(&mut session).await?;
             let missing =
                 answer.map(|entries| self.update_gossip(|gossip| gossip.merge_seed_entries(Instant::now(), entries)));
             self.view.borrow_mut().handle_sync(Instant::now());
             self.poll_request.notify_one();
             let Some(missing) = missing else { return Ok(false) };
-            send_value(&mut connection, &missing).await?;
+            send_value(&mut session, &missing).await?;
             Ok(true)
         };
         self.authenticator.run_exchange(seed, Purpose::MembershipSync, SYNC_TIMEOUT, exchange_lists).await
     }
 
     /// The seed's side of `sync_with_seed`.
-    pub async fn serve_sync(&self, mut connection: Connection) -> anyhow::Result<()> {
+    pub async fn serve_sync(&self, mut session: Session) -> anyhow::Result<()> {
+        self.adopt_cluster_version(&session);
         let exchange_lists = async {
-            let (client, digest) = receive_value(&mut connection).await?;
+            let (client, digest) = receive_value(&mut session).await?;
             let answer = self.update_gossip(|gossip| gossip.answer_sync(client, digest));
-            send_value(&mut connection, &answer).await?;
+            send_value(&mut session, &answer).await?;
             if answer.is_some() {
-                let missing = receive_value(&mut connection).await?;
+                let missing = receive_value(&mut session).await?;
                 self.update_gossip(|gossip| gossip.merge_missing_entries(missing));
             }
             Ok(())
         };
         tokio::time::timeout(SYNC_TIMEOUT, exchange_lists).await.context("timed out")?
     }
+
+    fn adopt_cluster_version(&self, session: &Session) {
+        if let Some(version) = session.cluster_version {
+            self.update_gossip(|gossip| gossip.raise_version(version));
+        }
+    }
 }
 
-async fn send_value(connection: &mut Connection, value: &impl Serialize) -> anyhow::Result<()> {
-    let payload = encode_value(value);
+fn is_node_too_old(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(HandshakeError::Incompatible(Incompatibility::NodeTooOld { .. })))
+}
+
+async fn send_value(session: &mut Session, value: &impl Serialize) -> anyhow::Result<()> {
+    let Session { connection, link_version, .. } = session;
+    let payload = encode_value(value, *link_version);
     connection.write_all(&[&u32::try_from(payload.len())?.to_le_bytes()[..], &payload].concat()).await?;
     Ok(connection.flush().await?)
 }
 
-async fn receive_value<T: DeserializeOwned>(connection: &mut Connection) -> anyhow::Result<T> {
+async fn receive_value<T: DeserializeOwned>(session: &mut Session) -> anyhow::Result<T> {
+    let Session { connection, link_version, .. } = session;
     let length = connection.read_u32_le().await?;
     ensure!(
         length <= SYNC_MESSAGE_BYTES_MAX,
@@ -224,5 +245,5 @@ async fn receive_value<T: DeserializeOwned>(connection: &mut Connection) -> anyh
     );
     let mut payload = vec![0; length as usize];
     connection.read_exact(&mut payload).await?;
-    Ok(postcard::from_bytes_exact(&payload)?)
+    Ok(run_with_version(*link_version, || postcard::from_bytes_exact(&payload))?)
 }

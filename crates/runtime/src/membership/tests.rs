@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Member, MemberState, Role};
+use livejoin_protocol::versioning::ProtocolRange;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -12,6 +13,7 @@ use super::view::{EngineView, get_sync_interval};
 use super::{Identity, NodeState};
 
 const SEED_COUNT: usize = 3;
+const PROTOCOL_RANGE: ProtocolRange = ProtocolRange { min: 12, max: 13 };
 const STEP: Duration = Duration::from_millis(10);
 const LOSS_PROBABILITY: f64 = 0.01;
 
@@ -58,7 +60,7 @@ impl SimulatedCluster {
         let address = SocketAddr::from(([127, 0, 0, 1], index as u16));
         let identity = Identity::new(&format!("node-{index}"), "machine", role, address, generation);
         SimulatedNode {
-            gossip: Gossip::new(identity, self.random.random()),
+            gossip: Gossip::new(identity, PROTOCOL_RANGE, self.random.random()),
             view: EngineView::default(),
             next_sync_time: self.now + Duration::from_millis(self.random.random_range(0..100)),
             is_paused: false,
@@ -256,4 +258,18 @@ fn keep_idle_cost_per_node_constant() {
     println!(
         "{datagram_rate:.1} datagrams/s, {byte_rate:.0} B/s per node; {detection_time:?} detection; {quiescence_time:?} quiescence"
     );
+}
+
+#[test]
+fn spread_a_raised_version_without_losing_a_member() {
+    let mut cluster = SimulatedCluster::start_ready(10);
+    let get_generation = |node: &SimulatedNode| node.gossip.get_identity().generation;
+    let generations = Vec::from_iter(cluster.nodes.iter().map(get_generation));
+    cluster.nodes[0].gossip.raise_version(PROTOCOL_RANGE.max);
+    cluster.run_until(10, |cluster| {
+        let digest = cluster.nodes[0].gossip.compute_digest();
+        let mut nodes = cluster.nodes.iter().zip(&generations);
+        nodes.all(|(node, generation)| get_generation(node) > *generation && node.gossip.compute_digest() == digest)
+    });
+    assert!(cluster.nodes.iter().all(|node| node.shortest_list_length == 10));
 }

@@ -19,7 +19,7 @@ use tokio::task::spawn_local;
 use super::link_threads::LinkInput;
 use super::links::{LinkTable, OpenedLink};
 use super::{wake_after_io, wake_limiter};
-use crate::transport::{Authenticator, Connection, LinkError, Purpose};
+use crate::transport::{Authenticator, LinkError, Purpose, Session};
 
 /// Also the most that one link contributes to a round, so that a bulk transfer does not delay other links.
 pub(super) const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -85,6 +85,7 @@ impl<N: Node + 'static> Driver<N> {
         table.metrics.polls.inc();
         let deadline = node.poll(table);
         table.metrics.is_ready.set(node.is_ready().into());
+        self.authenticator.set_application_version(node.get_application_version());
         // The links are flushed first, so that their peers work while the hook does.
         let mut needs_poll = table.flush_links();
         hook(node, table);
@@ -108,7 +109,7 @@ impl<N: Node + 'static> Driver<N> {
             }
         };
         match self.authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await {
-            Ok(connection) => self.serve_link(link_id, connection).await,
+            Ok(session) => self.serve_link(link_id, session).await,
             Err(error) => self.fail_link(link_id, &error.into()),
         }
     }
@@ -140,17 +141,19 @@ impl<N: Node + 'static> Driver<N> {
         }
     }
 
-    pub fn accept_link(self: &Rc<Self>, peer_address: String, connection: Connection) {
+    pub fn accept_link(self: &Rc<Self>, peer_address: String, session: Session) {
         let table = &mut self.state.borrow_mut().table;
         let link_id = table.insert_link(peer_address);
-        table.tasks.insert(link_id, spawn_local(self.clone().serve_link(link_id, connection)).abort_handle());
+        table.tasks.insert(link_id, spawn_local(self.clone().serve_link(link_id, session)).abort_handle());
     }
 
     /// Runs until the link fails, or until closing the link aborts the task.
-    async fn serve_link(self: Rc<Self>, link_id: LinkId, connection: Connection) {
+    async fn serve_link(self: Rc<Self>, link_id: LinkId, session: Session) {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        if let Some(link) = self.state.borrow_mut().table.links.get_mut(&link_id) {
-            link.attach_connection(connection, waker);
+        let outcome =
+            self.state.borrow_mut().table.links.get_mut(&link_id).map(|link| link.attach_session(session, waker));
+        if let Some(Err(error)) = outcome {
+            return self.fail_link(link_id, &error);
         }
         let error = poll_fn(|context| self.poll_link(link_id, context)).await;
         self.fail_link(link_id, &error);

@@ -96,11 +96,11 @@ impl LinkTask {
         let write_messages = poll_fn(|context| poll_output(context, &mut output, &mut link.borrow_mut(), &metrics));
         let read_messages = async {
             let handle_accept = || is_accepted.store(true, Ordering::Relaxed);
-            let connection = authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await?;
+            let session = authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await?;
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             // The next poll of this task writes what was queued during the handshake.
             waker.wake_by_ref();
-            link.borrow_mut().attach_connection(connection, waker);
+            link.borrow_mut().attach_session(session, waker)?;
             let (mut read_buffer, mut messages) = (vec![0; READ_BUFFER_BYTES], Vec::new());
             loop {
                 let outcome =

@@ -171,7 +171,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
         self.run_until(wait_for_termination()?).await
     }
 
-    /// Runs the node until `shutdown` completes, then drains it.
+    /// Runs the node until `shutdown` completes, then drains it. Fails if the node is too old for the cluster version.
     pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
         if let Some(server) = self.http_server.take() {
             self.tasks.spawn_local(async { _ = server.serve_requests().await });
@@ -201,6 +201,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
         // Only the poll task ever returns, unless a task panics.
         let result = tokio::select! {
             result = drain_node => result,
+            Err(error) = self.membership.run_syncs() => Err(error),
             Some(result) = self.tasks.join_next() => result.context("a task of the node failed"),
         };
         self.membership.leave_cluster();
@@ -258,7 +259,7 @@ async fn run_membership<N: Node + 'static>(
             _ = reply.send(membership.list_members());
         }
     };
-    tokio::join!(membership.run_gossip(handle_members), membership.run_syncs(), announce_readiness, list_nodes);
+    tokio::join!(membership.run_gossip(handle_members), announce_readiness, list_nodes);
 }
 
 async fn accept_connections<N: Node + 'static>(
@@ -273,14 +274,14 @@ async fn accept_connections<N: Node + 'static>(
         let (driver, membership, reporter) = (driver.clone(), membership.clone(), reporter.clone());
         tokio::task::spawn_local(async move {
             match driver.authenticator.accept_stream(stream).await {
-                Ok((connection, Purpose::Link)) => driver.accept_link(peer_address, connection),
-                Ok((connection, Purpose::MembershipSync)) => {
-                    if let Err(error) = membership.serve_sync(connection).await {
+                Ok((session, Purpose::Link)) => driver.accept_link(peer_address, session),
+                Ok((session, Purpose::MembershipSync)) => {
+                    if let Err(error) = membership.serve_sync(session).await {
                         tracing::debug!(peer_address, "membership sync failed: {error:#}");
                     }
                 }
                 // The collector reports a failure, and closing is its normal end.
-                Ok((connection, Purpose::Reports)) => _ = reporter.serve_reports(connection).await,
+                Ok((session, Purpose::Reports)) => _ = reporter.serve_reports(session.connection).await,
                 Err(error) => driver.state.borrow().table.report_error(&peer_address, &error.into()),
             }
         });

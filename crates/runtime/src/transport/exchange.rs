@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Authenticator, Connection, Purpose};
+use super::{Authenticator, Purpose, Session};
 
 /// TCP, the hellos, TLS and the proofs take four. The rest are for the exchange, in TCP's slow start.
 const ROUND_TRIP_COUNT: u32 = 8;
@@ -24,7 +24,7 @@ impl Authenticator {
         address: &str,
         purpose: Purpose,
         base_timeout: Duration,
-        exchange: impl AsyncFnOnce(Connection) -> anyhow::Result<T>,
+        exchange: impl AsyncFnOnce(Session) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let accepted_at = Cell::new(None);
         let connect_and_exchange = async {

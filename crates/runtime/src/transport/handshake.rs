@@ -1,14 +1,19 @@
 //! The handshake that starts every connection between nodes.
 //!
-//! Each side sends a hello with its protocol version and a random nonce. If either hello asks for encryption, TLS starts.
+//! Each side sends a hello with its protocol range and a random nonce. If either hello asks for encryption, TLS starts.
 //! Then the client, and after it the server, proves that it knows the cluster secret with a keyed hash of its side,
 //! both hellos and the TLS session. The secret never crosses the network, a recorded proof is useless on another
 //! connection, a request for encryption cannot be stripped, and a server reveals nothing to an unproven client.
+//!
+//! The ranges are compared only after the proofs, so a forged hello can neither lower a link's version nor stop a node.
+//! The layout of a hello is the same in all releases from `RANGE_HELLO_VERSION` on.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use livejoin_protocol::frame::PROTOCOL_VERSION;
+use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, ProtocolVersion};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,6 +24,8 @@ use super::tls::{ChannelBinding, accept_tls, connect_tls};
 use crate::{LinkEncryption, Secret};
 
 const MAGIC: &[u8; 8] = b"livejoin";
+/// The first protocol version whose hello has a range.
+const RANGE_HELLO_VERSION: ProtocolVersion = 12;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the links of a peer whose machine vanished. Nodes detect silence much sooner, by their own heartbeats.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
@@ -39,8 +46,10 @@ pub(crate) enum HandshakeError {
     Timeout,
     #[error("peer does not speak the livejoin link protocol")]
     UnknownProtocol,
-    #[error("peer has protocol version {peer_version}, this node has version {PROTOCOL_VERSION}")]
-    VersionMismatch { peer_version: u32 },
+    #[error("peer has protocol {peer_version}, which runs together with no other; stop all nodes to upgrade from it")]
+    LegacyPeer { peer_version: ProtocolVersion },
+    #[error(transparent)]
+    Incompatible(#[from] Incompatibility),
     #[error("peer has a different LIVEJOIN_CLUSTER_SECRET")]
     SecretMismatch,
 }
@@ -52,9 +61,28 @@ impl HandshakeError {
     }
 }
 
-/// Follows `MAGIC` and the protocol version.
+/// A connection, and what its handshake has established.
+pub(crate) struct Session {
+    pub connection: Connection,
+    pub link_version: ProtocolVersion,
+    /// `None` unless one side is a log server with an application.
+    pub cluster_version: Option<ProtocolVersion>,
+}
+
+impl Session {
+    fn negotiate_versions(connection: Connection, own: &Hello, peer: &Hello) -> Result<Self, HandshakeError> {
+        let stored_version = own.application_version.max(peer.application_version);
+        let link_version = own.range.negotiate_link_version(peer.range, stored_version)?;
+        let cluster_version = stored_version.and_then(|version| own.range.resolve_cluster_version(version));
+        Ok(Self { connection, link_version, cluster_version })
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Hello {
+    range: ProtocolRange,
+    /// See `Node::get_application_version`.
+    application_version: Option<ProtocolVersion>,
     purpose: Purpose,
     requests_encryption: bool,
     nonce: [u8; 32],
@@ -63,26 +91,29 @@ struct Hello {
 impl Hello {
     fn encode(&self) -> Vec<u8> {
         let flags = [self.purpose as u8, self.requests_encryption.into()];
-        [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &flags, &self.nonce].concat()
+        let versions = [self.range.min, self.application_version.unwrap_or(0)];
+        [&MAGIC[..], &u32::from(self.range.max).to_le_bytes(), &versions, &flags, &self.nonce].concat()
     }
 
     async fn receive(stream: &mut TcpStream) -> Result<Self, HandshakeError> {
         if stream.read_u64().await? != u64::from_be_bytes(*MAGIC) {
             return Err(HandshakeError::UnknownProtocol);
         }
-        let peer_version = stream.read_u32_le().await?;
-        if peer_version != PROTOCOL_VERSION {
-            return Err(HandshakeError::VersionMismatch { peer_version });
+        let max = stream.read_u32_le().await?.try_into().map_err(|_| HandshakeError::UnknownProtocol)?;
+        if max < RANGE_HELLO_VERSION {
+            return Err(HandshakeError::LegacyPeer { peer_version: max });
         }
-        let mut fields = [0; 34];
+        let mut fields = [0; 36];
         stream.read_exact(&mut fields).await?;
-        let [purpose, encryption_flag @ (0 | 1), nonce @ ..] = fields else {
+        let [min, application_version, purpose, encryption_flag @ (0 | 1), nonce @ ..] = fields else {
             return Err(HandshakeError::UnknownProtocol);
         };
         let purpose = [Purpose::Link, Purpose::MembershipSync, Purpose::Reports]
             .into_iter()
             .find(|&known| known as u8 == purpose);
         Ok(Self {
+            range: ProtocolRange { min, max },
+            application_version: (application_version != 0).then_some(application_version),
             purpose: purpose.ok_or(HandshakeError::UnknownProtocol)?,
             requests_encryption: encryption_flag == 1,
             nonce,
@@ -95,15 +126,29 @@ pub(crate) struct Authenticator {
     key: [u8; 32],
     encryption: LinkEncryption,
     resolver: Resolver,
+    range: ProtocolRange,
+    /// Shared by all clones. 0 stands for `None`.
+    application_version: Arc<AtomicU8>,
 }
 
 impl Authenticator {
     pub fn new(cluster_secret: &Secret, encryption: LinkEncryption) -> Self {
-        Self { key: cluster_secret.derive_key("livejoin link handshake v1"), encryption, resolver: Resolver::default() }
+        Self {
+            key: cluster_secret.derive_key("livejoin link handshake v1"),
+            encryption,
+            resolver: Resolver::default(),
+            range: ProtocolRange::get_supported(),
+            application_version: Arc::default(),
+        }
+    }
+
+    /// Sets what later hellos announce.
+    pub fn set_application_version(&self, version: Option<ProtocolVersion>) {
+        self.application_version.store(version.unwrap_or(0), Ordering::Relaxed);
     }
 
     pub async fn connect_to(&self, address: &str, purpose: Purpose) -> Result<Connection, HandshakeError> {
-        self.connect_with_callback(address, purpose, || {}).await
+        Ok(self.connect_with_callback(address, purpose, || {}).await?.connection)
     }
 
     /// Calls `handle_accept` between the TCP handshake and this one.
@@ -112,7 +157,7 @@ impl Authenticator {
         address: &str,
         purpose: Purpose,
         handle_accept: impl FnOnce(),
-    ) -> Result<Connection, HandshakeError> {
+    ) -> Result<Session, HandshakeError> {
         run_with_timeout(async {
             let mut stream = TcpStream::connect(&*self.resolver.resolve_address(address).await?).await?;
             handle_accept();
@@ -121,12 +166,12 @@ impl Authenticator {
             let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello, &binding);
             send_proof(&mut connection, client_proof).await?;
             verify_proof(&mut connection, server_proof).await?;
-            Ok(connection)
+            Session::negotiate_versions(connection, &client_hello, &server_hello)
         })
         .await
     }
 
-    pub async fn accept_stream(&self, mut stream: TcpStream) -> Result<(Connection, Purpose), HandshakeError> {
+    pub async fn accept_stream(&self, mut stream: TcpStream) -> Result<(Session, Purpose), HandshakeError> {
         run_with_timeout(async {
             let [server_hello, client_hello] = self.exchange_hellos(&mut stream, Purpose::Link).await?;
             let (mut connection, binding) = start_session(stream, [client_hello, server_hello], accept_tls).await?;
@@ -134,7 +179,8 @@ impl Authenticator {
             let verdict = verify_proof(&mut connection, client_proof).await;
             // An invalid proof in return lets a misconfigured client report the cause.
             send_proof(&mut connection, if verdict.is_ok() { server_proof } else { [0; 32].into() }).await?;
-            verdict.map(|()| (connection, client_hello.purpose))
+            verdict?;
+            Ok((Session::negotiate_versions(connection, &server_hello, &client_hello)?, client_hello.purpose))
         })
         .await
     }
@@ -149,7 +195,10 @@ impl Authenticator {
             LinkEncryption::Always => true,
             LinkEncryption::Never => false,
         };
-        let hello = Hello { purpose, requests_encryption, nonce: rand::random() };
+        let application_version =
+            Some(self.application_version.load(Ordering::Relaxed)).filter(|version| *version != 0);
+        let hello =
+            Hello { range: self.range, application_version, purpose, requests_encryption, nonce: rand::random() };
         stream.write_all(&hello.encode()).await?;
         Ok([hello, Hello::receive(stream).await?])
     }
@@ -222,7 +271,7 @@ mod tests {
             connection.shutdown().await.unwrap();
         };
         let run_server = async {
-            let (mut connection, _) =
+            let (Session { mut connection, .. }, _) =
                 build_authenticator(server_encryption).accept_stream(server_stream).await.unwrap();
             let mut received = Vec::new();
             connection.read_to_end(&mut received).await.unwrap();
@@ -252,11 +301,43 @@ mod tests {
         assert!(!is_plaintext_visible(LinkEncryption::Never, LinkEncryption::Always).await);
     }
 
+    /// Returns the client's link version and the server's.
+    async fn run_handshake(
+        client: &Authenticator,
+        server: &Authenticator,
+    ) -> [Result<ProtocolVersion, HandshakeError>; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let run_server = async { server.accept_stream(listener.accept().await.unwrap().0).await };
+        let (opened, accepted) = tokio::join!(client.connect_with_callback(&address, Purpose::Link, || {}), run_server);
+        [opened.map(|session| session.link_version), accepted.map(|(session, _)| session.link_version)]
+    }
+
+    #[tokio::test]
+    async fn negotiate_versions_only_with_an_authenticated_peer() {
+        let [old, mut new] = [20, 21].map(|max| Authenticator {
+            range: ProtocolRange { min: max - 1, max },
+            ..build_authenticator(LinkEncryption::Never)
+        });
+        new.set_application_version(Some(20));
+        assert!(matches!(run_handshake(&old, &new).await, [Ok(20), Ok(20)]));
+        assert!(matches!(run_handshake(&new, &new).await, [Ok(21), Ok(21)]));
+
+        new.set_application_version(Some(21));
+        let [client_error, server_error] =
+            run_handshake(&old, &new).await.map(|result| result.unwrap_err().to_string());
+        assert!(client_error.starts_with("this node is too old: the cluster version is 21"), "{client_error}");
+        assert!(server_error.starts_with("peer is too old: the cluster version is 21"), "{server_error}");
+
+        new.key = [0; 32];
+        assert!(matches!(run_handshake(&old, &new).await, [Err(HandshakeError::SecretMismatch), Err(_)]));
+    }
+
     #[tokio::test]
     async fn name_cause_of_refusal() {
         for (input, expected) in [
             (&b"GET /metrics HTTP/1.1\r\n"[..], "peer does not speak the livejoin link protocol"),
-            (b"livejoin\xff\0\0\0", "peer has protocol version 255"),
+            (b"livejoin\x0b\0\0\0", "peer has protocol 11, which runs together with no other"),
         ] {
             let (mut client_stream, server_stream) = connect_streams().await;
             client_stream.write_all(input).await.unwrap();

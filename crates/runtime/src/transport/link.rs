@@ -12,7 +12,7 @@ use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError, read_frame_size};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{Connection, HandshakeError};
+use super::{Connection, HandshakeError, Session};
 use crate::metrics::RuntimeMetrics;
 
 /// A link whose send queue exceeds this is closed.
@@ -112,8 +112,11 @@ impl Link {
     }
 
     /// `waker` is woken when a blocked write can continue.
-    pub fn attach_connection(&mut self, connection: Connection, waker: Waker) {
-        self.connection = Some((connection, waker));
+    pub fn attach_session(&mut self, session: Session, waker: Waker) -> Result<(), LinkError> {
+        self.encoder.set_version(session.link_version, &mut self.queued)?;
+        self.decoder = FrameDecoder::new(session.link_version);
+        self.connection = Some((session.connection, waker));
+        Ok(())
     }
 
     pub fn get_queued_bytes(&self) -> usize {

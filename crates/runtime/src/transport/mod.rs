@@ -12,7 +12,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::Duration;
 
 use anyhow::Context;
-pub(crate) use handshake::{Authenticator, HandshakeError, Purpose};
+pub(crate) use handshake::{Authenticator, HandshakeError, Purpose, Session};
 pub use link::LINK_QUEUE_BYTES_MAX;
 pub(crate) use link::{Link, LinkError, PartialReceiveTime};
 pub use reserved_port::ReservedPort;

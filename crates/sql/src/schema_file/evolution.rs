@@ -33,6 +33,7 @@ pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previ
     let partition_column_name = partitioning.column.as_deref();
     let unsupported = list_unsupported(file, previous)?;
     let mut schema = Schema {
+        cluster_version: previous.cluster_version,
         tables: Vec::new(),
         next_table_id: previous.next_table_id,
         partition_count,

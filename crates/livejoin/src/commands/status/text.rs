@@ -32,11 +32,12 @@ fn create_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item 
 fn format_problems(snapshot: &Snapshot) -> String {
     let machines: BTreeSet<_> = snapshot.nodes.iter().map(|node| &node.machine).collect();
     let mut text = format!(
-        "{}  nodes: {}, machines: {}, version: {}\n",
+        "{}  nodes: {}, machines: {}, version: {}, cluster version: {}\n",
         if snapshot.problems.is_empty() { style("Healthy").green() } else { style("Not healthy").red() }.bold(),
         snapshot.nodes.iter().filter(|node| node.state != NodeState::Stopped).count(),
         machines.len(),
         format_option(snapshot.version, |version| version.to_string()),
+        format_option(snapshot.cluster_version, |version| version.to_string()),
     );
     for problem in &snapshot.problems {
         let severity = match problem.severity {
@@ -111,10 +112,14 @@ fn list_nodes(snapshot: &Snapshot) -> Table {
             format_option(node.cpu_cores, |cores| format!("{cores:.2}")),
             format_option(node.memory_bytes, |bytes| ByteSize(bytes).to_string()),
             format_option(node.release.clone(), |release| release),
+            format_option(node.protocol_range, |range| range.to_string()),
             format_details(node),
         ]
     });
-    create_table(["NODE", "ROLE", "MACHINE", "STATE", "UPTIME", "LAG", "CORES", "MEMORY", "RELEASE", "DETAILS"], rows)
+    create_table(
+        ["NODE", "ROLE", "MACHINE", "STATE", "UPTIME", "LAG", "CORES", "MEMORY", "RELEASE", "PROTOCOL", "DETAILS"],
+        rows,
+    )
 }
 
 fn format_state(state: NodeState) -> &'static str {
