@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 pub const SECRET: &str = "a-test-secret-of-at-least-32-bytes";
+const BINARY: &str = env!("CARGO_BIN_EXE_livejoin");
 const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_NAMES: [&str; 3] = ["log-0", "log-1", "log-2"];
 
@@ -27,12 +28,34 @@ struct Ports {
     client: ReservedPort,
 }
 
+#[derive(Clone, Copy)]
+pub enum Release {
+    Current,
+    /// The binary in `LIVEJOIN_NEXT_BINARY`, or else this one with one more protocol version.
+    Next,
+}
+
+impl Release {
+    fn create_command(self) -> Command {
+        let (binary, variable) = match (self, std::env::var_os("LIVEJOIN_NEXT_BINARY")) {
+            (Self::Next, Some(binary)) => (binary, None),
+            (Self::Next, None) => (BINARY.into(), Some(("LIVEJOIN_TEST_NEXT_RELEASE", "1"))),
+            (Self::Current, _) => (BINARY.into(), None),
+        };
+        let mut command = Command::new(binary);
+        command.env_clear().envs(variable);
+        command
+    }
+}
+
 /// Dropping it kills the nodes, and prints their logs if the test has failed.
 pub struct Cluster {
     processes: BTreeMap<String, Child>,
     ports: BTreeMap<String, Ports>,
     directory: TempDir,
     pub client: Client,
+    /// What new processes run.
+    pub release: Release,
     /// Whether log servers start with `--accept-data-loss`.
     pub accepts_data_loss: bool,
     /// The only log server that new processes list, instead of the cluster's three.
@@ -50,6 +73,7 @@ impl Cluster {
             ports: BTreeMap::new(),
             directory: TempDir::new().unwrap(),
             client,
+            release: Release::Current,
             accepts_data_loss: false,
             single_log_name: None,
         };
@@ -93,8 +117,8 @@ impl Cluster {
     pub fn create_command(&self, command_line: &str) -> Command {
         let log_servers = self.list_log_servers().join(",");
         let primary_urls: Vec<_> = self.list_names("primary").map(|name| self.get_http_url(name)).collect();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
-        command.args(command_line.split(' ')).current_dir(self.directory.path()).kill_on_drop(true).env_clear();
+        let mut command = self.release.create_command();
+        command.args(command_line.split(' ')).current_dir(self.directory.path()).kill_on_drop(true);
         command.envs(["CLUSTER_SECRET", "ADMIN_TOKEN", "JWT_SECRET"].map(|name| (format!("LIVEJOIN_{name}"), SECRET)));
         command.envs([
             ("LIVEJOIN_LOG_SERVERS", &*log_servers),

@@ -11,6 +11,8 @@ mod monitoring;
 mod procedures;
 mod restored_disks;
 mod traffic;
+#[cfg(debug_assertions)]
+mod upgrades;
 
 /// Runs `test` on a runtime in which `spawn_local` works.
 fn run_test(test: impl Future<Output = ()>) {

@@ -25,6 +25,8 @@ pub struct Cluster {
     directory: TempDir,
     arguments: Vec<String>,
     process: Option<Child>,
+    /// Whether the nodes support one more protocol version after a restart.
+    pub is_next_release: bool,
 }
 
 #[derive(Deserialize)]
@@ -125,16 +127,21 @@ impl Cluster {
 
     pub fn spawn(directory: TempDir, url: &str, arguments: &[&str]) -> Self {
         let arguments = [&["up", "--app=.", "--port=0", "--log-format=json", "--postgres", url], arguments].concat();
-        let mut cluster =
-            Self { directory, arguments: arguments.into_iter().map(str::to_owned).collect(), process: None };
+        let mut cluster = Self {
+            directory,
+            arguments: arguments.into_iter().map(str::to_owned).collect(),
+            process: None,
+            is_next_release: false,
+        };
         cluster.spawn_process();
         cluster
     }
 
     fn spawn_process(&mut self) {
         let log_file = File::options().create(true).append(true).open(self.directory.path().join("up.log")).unwrap();
-        self.process =
-            Some(create_command(self.directory.path()).args(&self.arguments).stderr(log_file).spawn().unwrap());
+        let mut command = create_command(self.directory.path());
+        command.envs(self.is_next_release.then_some(("LIVEJOIN_TEST_NEXT_RELEASE", "1")));
+        self.process = Some(command.args(&self.arguments).stderr(log_file).spawn().unwrap());
     }
 
     fn stop_process(&mut self) {

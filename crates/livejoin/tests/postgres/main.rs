@@ -33,6 +33,8 @@ mod streamed_transactions;
 mod time_zones;
 mod types;
 mod unreadable_values;
+#[cfg(debug_assertions)]
+mod upgrades;
 mod upstream_writes;
 mod url_target;
 mod whole_rows;
