@@ -75,11 +75,6 @@ impl<Caller> RequestQueue<Caller> {
         self.held_responses.len()
     }
 
-    /// Returns the caller of the newest held response.
-    pub fn get_held_caller(&self) -> Option<&Caller> {
-        self.held_responses.back().map(|held| &held.completion.caller)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty() && self.held_responses.is_empty() && self.responses.is_empty()
     }

@@ -18,11 +18,18 @@ pub enum Request {
     Deploy { source: ApplicationSource, allowed_drops: Vec<String> },
     /// Discards the commits above `position`.
     Rewind { timeline: u32, position: u64 },
-    /// Discards the newest `lag` positions, and then steps down so that a standby takes over. It only returns the
-    /// result of the last failover if that had the same `lag`, no key, and no caller has got its result.
-    Failover { lag: u64 },
-    /// As `Failover`, but discards nothing if a request with `idempotency_key` has already done so.
-    IdempotentFailover { lag: NonZeroU64, idempotency_key: Vec<u8> },
+    /// Lets a standby take over.
+    StepDown,
+    /// Discards the newest `lag` positions, and then steps down. Does neither if a request with `idempotency_key` has done so.
+    Failover { lag: NonZeroU64, idempotency_key: Vec<u8> },
+}
+
+impl Request {
+    /// Returns `StepDown` if `lag` is 0.
+    pub fn create_failover(lag: u64, idempotency_key: impl Into<Vec<u8>>) -> Self {
+        NonZeroU64::new(lag)
+            .map_or(Self::StepDown, |lag| Self::Failover { lag, idempotency_key: idempotency_key.into() })
+    }
 }
 
 /// Restricts when the transactions of a pipelined connection may be applied.

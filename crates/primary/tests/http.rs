@@ -56,7 +56,7 @@ async fn answer_each_endpoint() {
     }
     let status = primary.client.get(format!("http://{}/v1/status", primary.address)).bearer_auth(SECRET).send().await;
     assert_eq!(status.unwrap().json::<Value>().await.unwrap(), json!({"version": [2, 3], "forks": [[2, 1]]}));
-    assert_eq!(post_json(&primary, "admin/failover", json!({"lag": 1})).await, (200, json!([3, 2])));
+    assert_eq!(request_failover(&primary, "a", 1).await, (200, json!([3, 2])));
     assert_eq!(post_json(&primary, "transactions", create_insert(9)).await, (503, json!("unavailable")));
 }
 
@@ -152,86 +152,11 @@ async fn discard_commits_once_for_a_repeated_failover() {
 }
 
 #[tokio::test]
-async fn discard_further_commits_for_each_keyless_failover_whose_response_was_written() {
+async fn require_an_idempotency_key_for_a_failover_with_a_lag() {
     let primary = TestPrimary::start(1, "").await;
-    for id in 0..5 {
-        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
-    }
-    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
-    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
-}
-
-#[cfg(target_os = "linux")]
-async fn send_keyless_failover(stream: &mut TcpStream) {
-    let head = format!("POST /v1/admin/failover HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 9");
-    stream.write_all(format!("{head}\r\n\r\n{}", json!({"lag": 2})).as_bytes()).await.unwrap();
-}
-
-/// Returns whether the send queue of the socket at the other end of `stream` holds any bytes.
-#[cfg(target_os = "linux")]
-fn has_peer_unacknowledged_bytes(stream: &TcpStream) -> bool {
-    let [peer_port, local_port] =
-        [stream.peer_addr(), stream.local_addr()].map(|address| format!(":{:04X}", address.unwrap().port()));
-    std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
-        let columns: Vec<_> = line.split_whitespace().collect();
-        columns[1].ends_with(&peer_port) && columns[2].ends_with(&local_port) && !columns[4].starts_with("00000000:")
-    })
-}
-
-/// Returns the caller's socket once the response has started. It drops every packet, so the primary gets no acknowledgement.
-#[cfg(target_os = "linux")]
-async fn lose_failover_response(primary: &TestPrimary) -> TcpStream {
-    const BPF_RETURN_CONSTANT: u16 = 0x06;
-    for id in 0..5 {
-        assert_eq!(post_json(primary, "transactions", create_insert(id)).await.0, 200);
-    }
-    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
-    socket2::SockRef::from(&stream).attach_filter(&[socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)]).unwrap();
-    send_keyless_failover(&mut stream).await;
-    while !has_peer_unacknowledged_bytes(&stream) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    stream
-}
-
-#[tokio::test]
-#[cfg(target_os = "linux")]
-async fn discard_commits_once_for_a_keyless_failover_whose_response_the_network_loses() {
-    let primary = TestPrimary::start(1, "").await;
-    let _stream = lose_failover_response(&primary).await;
-    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
-}
-
-/// The primary gets a reset in place of an acknowledgement, as from a firewall, or from a closed socket whose FIN was lost.
-#[tokio::test]
-#[cfg(target_os = "linux")]
-async fn discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response() {
-    let primary = TestPrimary::start(1, "").await;
-    let stream = lose_failover_response(&primary).await;
-    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
-    drop(stream);
-    // The result is the same without this delay, in which a wrong confirmation would reach the primary.
-    tokio::time::sleep(Duration::from_millis(100)).await;
-    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
-}
-
-/// The caller delays its acknowledgements, and closes with a reset once it has the response, as HAProxy does.
-#[tokio::test]
-#[cfg(target_os = "linux")]
-async fn discard_further_commits_after_a_keyless_failover_whose_caller_resets_the_connection() {
-    let primary = TestPrimary::start(1, "").await;
-    for id in 0..5 {
-        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
-    }
-    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
-    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
-    socket2::SockRef::from(&stream).set_tcp_quickack(false).unwrap();
-    send_keyless_failover(&mut stream).await;
-    let mut status_line = [0; 12];
-    stream.read_exact(&mut status_line).await.unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 200");
-    drop(stream);
-    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
+    assert_eq!(post_json(&primary, "transactions", create_insert(1)).await, (200, json!([1, 1])));
+    assert_eq!(request_failover(&primary, "", 1).await, (400, json!("malformed_request")));
+    assert_eq!(request_failover(&primary, "", 0).await, (200, json!([1, 1])));
 }
 
 /// Returns once the primary reads the body, which never ends.

@@ -15,7 +15,7 @@ mod secret;
 mod transport;
 
 pub use certificate_verifier::{CertificateVerifier, build_client_tls_config};
-pub use http::{HttpConnection, HttpServer, ServerTls, build_error_response};
+pub use http::{HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};
 pub use peers::Peers;

@@ -420,7 +420,7 @@ fn send_operator_request(simulation: &mut Simulation, fault: Fault) {
     let partition_count = simulation.cluster.config.partition_count;
     simulation.writers.send_control_request(&mut simulation.cluster, || match fault {
         Fault::Rewind => Request::Rewind { timeline, position: position.saturating_sub(lag) },
-        Fault::Failover => Request::Failover { lag },
+        Fault::Failover => Request::create_failover(lag, format!("{timeline}-{position}-{lag}")),
         _ => variant.create_deploy(partition_count),
     });
 }

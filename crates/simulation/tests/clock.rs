@@ -34,7 +34,7 @@ fn tick_only_while_a_query_reads_the_time_and_across_a_failover() {
         assert!((9_000_000..11_000_000).contains(&(get_time_us(&simulation).unwrap() - start_us)));
         assert!(simulation.tabs[0].statistics.checked_result_count > result_count);
         simulation.verify_convergence();
-        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Failover { lag: 0 });
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::StepDown);
     }
 
     simulation.run_for(Duration::from_secs(2));

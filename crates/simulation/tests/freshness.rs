@@ -155,7 +155,7 @@ fn report_a_delay_on_all_links_of_a_gateway() {
     assert_eq!(simulation.tabs[0].get_stale_cause(), Some(StaleCause::Log));
 
     let previous_primaries = list_active_primaries(&mut simulation);
-    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Failover { lag: 0 });
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::StepDown);
     for _ in 0..80 {
         simulation.run_for(Duration::from_millis(100));
         assert!(simulation.tabs[0].get_stale_cause().is_some(), "the new epoch hides the delay");

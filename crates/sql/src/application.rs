@@ -64,16 +64,13 @@ pub struct WriterState {
 /// Stored before a failover's fork. The failover has happened if the log has that fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailoverIntent {
+    /// `None` in an intent that `0a24ba4` stored for a request without a key.
     pub key_hash: Option<u64>,
     pub lag: u64,
     pub fork_timeline: u32,
     pub fork_position: u64,
     /// The position of the record that stored this.
     pub record_position: u64,
-    /// Set once a failover without a key has happened and its caller has not got the result: the Unix time until which a
-    /// request with the same `lag` is its retry.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub retry_deadline_us: Option<u64>,
 }
 
 /// A deployed query that no longer compiles, because this build refuses it or the upstream schema has changed.

@@ -19,16 +19,8 @@ const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
-    Fork {
-        position: u64,
-        previous_state: LogState,
-        is_failover: bool,
-    },
+    Fork { position: u64, previous_state: LogState, is_failover: bool },
     StepDown,
-    /// The answer to the retry of the failover that has created `fork`.
-    RepeatedFailover {
-        fork: Version,
-    },
 }
 
 impl<Caller> Primary<Caller> {
@@ -38,7 +30,6 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn has_internal_control_work(&self) -> bool {
         self.is_position_gap_due()
-            || self.needs_retry_deadline_update()
             || self.is_directory_due()
             || self.node.get_requested_fork().is_some()
             || self.needs_routing_update()
@@ -56,8 +47,6 @@ impl<Caller> Primary<Caller> {
             self.start_fork(environment, fork, false);
         } else if self.is_position_gap_due() {
             self.start_position_gap(environment);
-        } else if self.needs_retry_deadline_update() {
-            self.start_deploy(environment, self.copy_application_with_retry_deadline(environment));
         } else if self.is_directory_due() {
             self.deploy_directory(environment);
         } else {
@@ -119,16 +108,12 @@ impl<Caller> Primary<Caller> {
                 }
                 self.start_rewind(environment, Version::new(*timeline, *position))
             }
-            Request::Failover { lag: 0 } => {
+            Request::StepDown => {
                 self.get_active_mut().barrier = Some(Barrier::StepDown);
                 Ok(version)
             }
-            Request::Failover { lag } => match self.continue_failover(environment, lag_origin, *lag, None) {
-                Some(outcome) => outcome,
-                None => return self.queue.requests.push_front(queued),
-            },
-            Request::IdempotentFailover { lag, idempotency_key } => {
-                match self.continue_failover(environment, lag_origin, lag.get(), Some(idempotency_key)) {
+            Request::Failover { lag, idempotency_key } => {
+                match self.continue_failover(environment, lag_origin, lag.get(), idempotency_key) {
                     Some(outcome) => outcome,
                     None => return self.queue.requests.push_front(queued),
                 }
@@ -214,8 +199,6 @@ impl<Caller> Primary<Caller> {
     /// Releases responses, trims the undo log, and completes a barrier whose record is committed.
     pub(super) fn apply_log_progress(&mut self, environment: &mut dyn Environment) {
         let Some(active) = &self.active else { return };
-        // A barrier's response is the only held one, unless it has been replaced by `ApiError::Unavailable`.
-        let is_awaited = active.barrier.is_some() && self.queue.get_held_caller().is_some_and(self.is_caller_waiting);
         self.queue.release_responses(&self.node.writer);
         if active.barrier.is_none() {
             self.node.replica.trim_undo_log(self.node.writer.get_committed_state().head.version.position);
@@ -223,14 +206,9 @@ impl<Caller> Primary<Caller> {
             match self.get_active_mut().barrier.take().expect("a barrier is pending") {
                 Barrier::Deploy(application) => self.node.replica.set_application(Some(application)),
                 Barrier::StepDown => self.step_down(environment),
-                Barrier::RepeatedFailover { fork } if is_awaited => self.start_delivery(environment, fork, false),
-                Barrier::RepeatedFailover { .. } => {}
                 Barrier::Fork { position, previous_state, is_failover } => {
-                    let fork = self.node.writer.get_version();
                     self.discard_commits(environment, position, previous_state);
-                    if is_failover && is_awaited {
-                        self.start_delivery(environment, fork, true);
-                    } else if is_failover {
+                    if is_failover {
                         self.step_down(environment);
                     }
                 }

@@ -24,8 +24,6 @@ use livejoin_writer::{
 use serde_json::json;
 
 use self::control::Barrier;
-pub(crate) use self::failover::DELIVERY_TIMEOUT;
-use self::failover::Delivery;
 use crate::directory::Directory;
 use crate::executor::Executor;
 use crate::queue::{Completion, RequestQueue};
@@ -104,9 +102,6 @@ pub struct Primary<Caller = u64> {
     node: WriterNode,
     directory: Directory,
     queue: RequestQueue<Caller>,
-    is_caller_waiting: fn(&Caller) -> bool,
-    is_delivery_confirmation_required: bool,
-    delivery: Option<Delivery>,
     active: Option<Active>,
     is_ready: bool,
     metrics: PrimaryMetrics,
@@ -130,9 +125,6 @@ impl<Caller> Primary<Caller> {
             directory,
             config,
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
-            is_caller_waiting: |_| true,
-            is_delivery_confirmation_required: false,
-            delivery: None,
             active: None,
             is_ready: false,
             metrics,
@@ -160,11 +152,6 @@ impl<Caller> Primary<Caller> {
     /// As `poll_response`, but leaves it to the caller to free the request's transactions.
     pub fn poll_completion(&mut self) -> Option<Completion<Caller>> {
         self.queue.responses.pop_front()
-    }
-
-    /// Sets the test for whether a caller can still receive its response. By default every caller can.
-    pub fn set_caller_check(&mut self, is_caller_waiting: fn(&Caller) -> bool) {
-        self.is_caller_waiting = is_caller_waiting;
     }
 
     /// See [`Replica::set_workers`].
@@ -291,10 +278,6 @@ impl<Caller> Node for Primary<Caller> {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         self.node.update_directory(environment, self.directory.get_files_mut());
-        self.expire_delivery(environment);
-        if self.delivery.is_some() {
-            return self.node.writer.poll(environment);
-        }
         if self.is_active() && self.node.writer.has_oversized_record(environment.get_time()) {
             self.queue.fail_requests(NO_SPACE);
             self.node.release_epoch(environment, NO_SPACE);
@@ -335,7 +318,7 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn is_drained(&self) -> bool {
-        self.queue.is_empty() && self.delivery.is_none()
+        self.queue.is_empty()
     }
 
     fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {

@@ -6,6 +6,7 @@
 use livejoin_cluster::Environment;
 use livejoin_progress::PositionGap;
 use livejoin_protocol::writer::get_restart_number;
+use livejoin_sql::Application;
 
 use super::Primary;
 use crate::Request;
@@ -31,7 +32,6 @@ impl<Caller> Primary<Caller> {
         self.needs_position_gap()
             && (self.queue.requests.front().is_some_and(|queued| may_add_record(&queued.request))
                 || self.is_directory_due()
-                || self.needs_retry_deadline_update()
                 || self.get_active().is_advance_requested
                 || self.node.writer.is_later_version_awaited()
                 || self.node.replica.has_clock_readers()
@@ -41,7 +41,8 @@ impl<Caller> Primary<Caller> {
     pub(super) fn start_position_gap(&mut self, environment: &dyn Environment) {
         let gap = PositionGap::create_after(self.node.writer.get_version(), environment.get_unix_time_us());
         tracing::info!(?gap, "skipping positions, because a quorum of the log servers has restarted");
-        let mut application = self.copy_application_with_retry_deadline(environment);
+        let mut application =
+            Application::clone(self.node.replica.get_application().expect("an application is deployed"));
         application.writer_state.position_gaps.add_gap(gap);
         application.writer_state.restart_number = self.get_restart_number();
         if let Some(queued) = self.queue.requests.front_mut() {

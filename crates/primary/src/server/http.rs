@@ -1,16 +1,15 @@
 //! The HTTP endpoints of the primary's API.
 
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{ConnectInfo, Request as HttpRequest, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::extract::{Request as HttpRequest, State};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use livejoin_runtime::{HttpConnection, build_error_response};
+use livejoin_runtime::build_error_response;
 use livejoin_sql::ApplicationSource;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +19,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Service;
 use super::body::read_body;
 use crate::idempotency::IdempotencyKey;
-use crate::primary::DELIVERY_TIMEOUT;
 use crate::{ApiError, Format, Precondition, Reply, Request, Transaction};
 
 type HttpResult = Result<Json<Value>, ApiError>;
@@ -91,34 +89,16 @@ async fn serve_control<Json: DeserializeOwned + Into<Request>>(
     execute_request(&service, request, capacity).await
 }
 
-async fn serve_failover(
-    State(service): State<Arc<Service>>,
-    ConnectInfo(connection): ConnectInfo<HttpConnection>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<impl IntoResponse, ApiError> {
+async fn serve_failover(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> HttpResult {
     let (json, capacity) = read_body(&service.capacity, body).await?;
     let FailoverJson { lag } = serde_json::from_slice(&json)?;
-    let request = match (NonZeroU64::new(lag), headers.get("idempotency-key")) {
-        (Some(lag), Some(key)) => {
-            IdempotencyKey::new(key.as_bytes())?;
-            Request::IdempotentFailover { lag, idempotency_key: key.as_bytes().to_vec() }
-        }
-        _ => Request::Failover { lag },
-    };
-    let reply = service.submit_request(request, capacity).await.await?;
-    if let Reply::Version(version) = reply {
-        let is_acknowledged = connection.watch_acknowledgement(DELIVERY_TIMEOUT);
-        tokio::spawn(async move {
-            if is_acknowledged.await {
-                _ = service
-                    .primary
-                    .send(move |primary, environment| primary.confirm_delivery(environment, version))
-                    .await;
-            }
-        });
+    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    if lag > 0 {
+        let message =
+            "a failover with a lag requires an Idempotency-Key header, so that a retry discards no further commits";
+        IdempotencyKey::new(key.ok_or_else(|| ApiError::MalformedRequest(message.to_owned()))?)?;
     }
-    Ok(([(header::CONNECTION, "close")], encode_reply(reply)?))
+    execute_request(&service, Request::create_failover(lag, key.unwrap_or_default()), capacity).await
 }
 
 /// Unknown fields are refused in all control requests, since a misspelled optional one would change their meaning.

@@ -85,8 +85,6 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let help = "Time from queuing a request's transactions to their acknowledgement";
     registry.register("livejoin_primary_commit_latency_seconds", help, commit_latency.clone());
     let mut primary = Primary::<Caller>::new(create_config(&options)?, metrics);
-    primary.set_caller_check(|caller| !caller.sender.is_closed());
-    primary.require_delivery_confirmation();
     let bulk_thread_count = ReplicaWorkers::choose_thread_count()?;
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
     if options.compress_parts {

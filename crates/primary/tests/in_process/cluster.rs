@@ -82,8 +82,6 @@ pub struct Cluster {
     pub is_primary_paused: [bool; PRIMARY_COUNT],
     /// While set, the end of every load is dropped. `close_primary_links` makes a primary repeat those loads.
     pub are_loads_withheld: bool,
-    /// While set, the responses are taken from the primaries, but their delivery is not confirmed.
-    pub are_responses_unwritten: bool,
     pub responses: BTreeMap<u64, Response>,
     next_request_id: u64,
 }
@@ -131,7 +129,6 @@ impl Cluster {
             retention: None,
             accepts_data_loss: false,
             are_loads_withheld: false,
-            are_responses_unwritten: false,
             responses: BTreeMap::new(),
             next_request_id: 0,
         };
@@ -155,7 +152,6 @@ impl Cluster {
         let config =
             PrimaryConfig { name: format!("primary-{index}"), seed: self.random.random(), ..self.config.clone() };
         let mut primary = Primary::new(config, self.metrics[index].clone());
-        primary.require_delivery_confirmation();
         primary
     }
 
@@ -236,20 +232,12 @@ impl Cluster {
                     }
                     run_node(&mut self.network, node_index, &mut self.primaries[index]);
                     while let Some((request_id, response)) = self.primaries[index].poll_response() {
-                        if let (Ok(Reply::Version(version)), false) = (&response, self.are_responses_unwritten) {
-                            self.confirm_delivery(index, *version);
-                        }
                         self.responses.insert(request_id, response);
                     }
                 }
                 _ => {}
             }
         }
-    }
-
-    pub fn confirm_delivery(&mut self, primary_index: usize, version: Version) {
-        let mut endpoint = self.network.get_endpoint(SERVER_COUNT + primary_index);
-        self.primaries[primary_index].confirm_delivery(&mut endpoint, version);
     }
 
     /// Takes longer steps for longer durations, so that minutes pass quickly.

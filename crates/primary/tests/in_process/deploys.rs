@@ -92,7 +92,7 @@ fn keep_an_edit_when_a_standby_with_the_former_directory_takes_over() {
     cluster.config.application = create_application(SCHEMA_SQL, "edited");
     cluster.restart_primary(primary_index);
     assert_eq!(get_query_name(&mut cluster), "edited");
-    cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+    cluster.execute_request(Request::StepDown).unwrap();
     assert_ne!(cluster.wait_for_active(), primary_index);
     assert_eq!(get_query_name(&mut cluster), "edited");
 }
@@ -133,7 +133,7 @@ fn deploy_query(cluster: &mut Cluster, query_name: &str) {
 
 /// Returns the name of the query that is deployed afterwards.
 fn promote_standby(cluster: &mut Cluster) -> String {
-    cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+    cluster.execute_request(Request::StepDown).unwrap();
     get_query_name(cluster)
 }
 

@@ -61,7 +61,7 @@ fn promote_the_standby_with_a_lag() {
     (1..=3).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
     for (lag, expected_version) in [(2, Version::new(2, 1)), (0, Version::new(2, 1))] {
         let former_index = cluster.wait_for_active();
-        assert_eq!(cluster.execute_request(Request::Failover { lag }), Ok(expected_version));
+        assert_eq!(cluster.execute_request(Request::create_failover(lag, "key")), Ok(expected_version));
         assert_ne!(cluster.wait_for_active(), former_index);
         assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2]]));
         cluster.run_for(Duration::from_secs(5));
@@ -128,7 +128,7 @@ fn take_over_within_half_a_second_of_a_failover_without_loading_rows() {
     (1..=3).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
     cluster.commit_operations(&[create_update(1, json!({"team_id": 5})), create_delete(2)]).unwrap();
     let standby_index = 1 - cluster.wait_for_active();
-    let request_id = cluster.submit_request(1 - standby_index, Request::Failover { lag: 2 });
+    let request_id = cluster.submit_request(1 - standby_index, Request::create_failover(2, "key"));
     let elapsed = cluster.wait_until(|cluster| {
         assert_eq!(cluster.primaries[standby_index].get_replica().get_unloaded_stream_count(), 0);
         cluster.primaries[standby_index].is_active()
@@ -170,7 +170,7 @@ fn keep_the_standby_exact_through_rewinds_around_its_load() {
         }
         cluster.wait_until_ready();
         let former_index = cluster.wait_for_active();
-        cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+        cluster.execute_request(Request::StepDown).unwrap();
         assert_ne!(cluster.wait_for_active(), former_index);
         let expected: Vec<_> =
             history.pop().unwrap().into_iter().map(|(id, team)| json!([id, team, null, 2])).collect();
@@ -194,8 +194,7 @@ fn discard_the_whole_lag_of_a_failover_that_is_retried_after_a_restart_of_the_lo
     for delay_ms in 0..20 {
         let mut cluster = Cluster::start(5);
         (1..=5).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
-        let create_request =
-            || Request::IdempotentFailover { lag: 3.try_into().unwrap(), idempotency_key: b"key".as_slice().into() };
+        let create_request = || Request::create_failover(3, "key");
         let active_index = cluster.wait_for_active();
         cluster.submit_request(active_index, create_request());
         cluster.run_for(Duration::from_millis(delay_ms));

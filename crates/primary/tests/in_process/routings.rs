@@ -31,11 +31,7 @@ fn change_nothing_for_a_fork_below_the_retention() {
     let version = cluster.execute_request(Request::GetStatus).unwrap();
     cluster.run_for(Duration::from_secs(400));
     let lag = version.position;
-    for request in [
-        Request::Rewind { timeline: 1, position: 0 },
-        Request::Failover { lag },
-        Request::IdempotentFailover { lag: lag.try_into().unwrap(), idempotency_key: b"key".into() },
-    ] {
+    for request in [Request::Rewind { timeline: 1, position: 0 }, Request::create_failover(lag, "key")] {
         assert_eq!(cluster.execute_request(request).unwrap_err().get_code(), "position_not_retained");
         assert_eq!(cluster.execute_request(Request::GetStatus), Ok(version));
     }

@@ -46,7 +46,7 @@ fn return_the_epoch_from_a_standby_that_is_behind() {
         let primary_index = cluster.wait_for_active();
         limit_primary_links(&mut cluster, 1 - primary_index, 1_500_000);
         cluster.commit_operations(&create_large_operations()).unwrap();
-        cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+        cluster.execute_request(Request::StepDown).unwrap();
         cluster.is_primary_paused[primary_index] = !has_other_primary;
         let elapsed = cluster.wait_until(|cluster| cluster.find_active().is_some());
         assert!(!has_other_primary || elapsed < Duration::from_millis(1500), "{elapsed:?}");

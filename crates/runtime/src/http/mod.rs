@@ -1,6 +1,5 @@
 //! The HTTP endpoints that every role serves.
 
-mod connection;
 mod dashboard;
 mod server;
 mod tls;
@@ -15,7 +14,6 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-pub use connection::HttpConnection;
 use livejoin_cluster::Node;
 use serde_json::{Value, json};
 pub use server::HttpServer;

@@ -10,7 +10,6 @@ use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
 
 use super::ServerTls;
-use super::connection::{HttpConnection, WatchedListener};
 
 /// At this bound, further connections wait in the kernel's backlog.
 const HANDSHAKE_COUNT_MAX: usize = 1024;
@@ -25,12 +24,9 @@ impl HttpServer {
     /// Serves on the runtime that polls this future, until it is dropped.
     pub async fn serve_requests(self) -> io::Result<()> {
         let listener = TcpListener::from_std(self.listener)?;
-        let service = self.router.into_make_service_with_connect_info::<HttpConnection>();
         match self.tls {
-            None => axum::serve(WatchedListener(listener), service).await,
-            Some(tls) => {
-                axum::serve(WatchedListener(TlsListener { listener, tls, handshakes: JoinSet::new() }), service).await
-            }
+            None => axum::serve(listener, self.router).await,
+            Some(tls) => axum::serve(TlsListener { listener, tls, handshakes: JoinSet::new() }, self.router).await,
         }
     }
 }
