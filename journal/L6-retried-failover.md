@@ -11,24 +11,18 @@ discarded.
 remains the commit point. A retry returns it if the log has it, and otherwise performs it; after further commits it computes the
 position again. `livejoin failover` always sends a key, and prints it on failure.
 
-**Without a key,** which is all that `76a3214` documented, a retry at first still discarded twice. Such a request now stores an intent too.
-A retry and an intended second failover have the same bytes, and differ in whether the first caller got its result. So the primary that
-delivers the result reports that, and the log servers relay it to all writers. A primary that finds the fork at the log's head without that
-report first stores a deadline, until which the same lag is a retry. A lost report thus discards less, never more.
+**Without a key,** a lag gets status 400. A retry and an intended second failover have the same bytes, and only the caller knows which it sends.
 
-**What remains, and is given up.** A response that the socket of the caller or of a proxy [has acknowledged](N472-close-counted-as-delivery.md), and that is lost afterwards.
-No fix is possible. Take two runs with two keyless requests of the same lag each. In one, the caller reads the first response and wants a second failover. In the other, a
-proxy loses that response after acknowledging it, and the caller retries. The cluster receives the same packets at the same times, so it acts alike in both. The API requires a second
-fork in the first run, and none in the second. Only the caller knows which run it is in, and `Idempotency-Key` is how it says so. The same holds for
-[a reset between the response's first byte and the rest](N671-reset-from-the-network.md).
+**Failed attempt.** To keep keyless requests working, `0a24ba4` guessed whether the first caller had got its result. It inspected the TCP acknowledgements of the
+response, relayed the answer to all writers, and stored a retry deadline in the log. That took about 450 lines and five further fixes
+([N263](N263-pause-before-failover-response.md), [N264](N264-answered-retry-after-restart.md), [N472](N472-close-counted-as-delivery.md),
+[N631](N631-caller-that-closes-with-a-reset.md), [N671](N671-reset-from-the-network.md)), and still discarded twice when a proxy lost a response that it had acknowledged.
+All of it is deleted, with the tests that those entries name.
 
-**Rejected.** Requiring a key would break every program that follows the first manual. Taking each repeated lag for a retry would ignore
-intended failovers. A record for the delivered result would take the position after the fork. A row of the system table would be discarded by the fork, or follow it without atomicity. A field in the fork record
-would change the log's format.
+**Rejected.** Taking each repeated lag for a retry would ignore intended failovers. A row of the system table would be discarded by the fork, or follow it
+without atomicity. A field in the fork record would change the log's format.
 
-**Tests.** `discard_commits_once_for_a_repeated_failover`, `discard_commits_once_for_a_failover_that_is_retried_without_a_key` (a fault at
-every step) and `discard_further_commits_for_a_failover_that_follows_an_answered_one` in `crates/primary`, and
+**Tests.** `discard_commits_once_for_a_repeated_failover` and `require_an_idempotency_key_for_a_failover_with_a_lag` in `crates/primary`, and
 `commands::discard_nothing_more_when_a_command_is_repeated` among the operations tests.
 
-**Cost.** One more record per failover with a lag, and one report per heartbeat. If all primaries and log servers restart between an
-answered failover and the next commit, a keyless one with the same lag in the next 5 minutes returns the earlier fork.
+**Cost.** One more record per failover with a lag, and an upgrade step for callers without a key.

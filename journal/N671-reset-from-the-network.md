@@ -7,20 +7,18 @@ the response with a reset, or the caller had closed its socket during a partitio
 
 **Cause.** Any reset without a FIN confirmed the delivery.
 
-**Fix.** The primary sends the response's first byte alone, and waits for its acknowledgement. Only after that does a reset confirm the delivery.
+**First fix.** The primary sends the response's first byte alone, and waits for its acknowledgement. Only after that does a reset confirm the delivery.
 
 **Rejected.** Withholding the last byte instead. A caller that reads only the status line would reset the connection before any acknowledgement,
 and its next failover would be ignored, as in N631.
 
-**What remains.** A fault of this kind that starts in the round trip between that acknowledgement and the arrival of the rest. The primary then sees
-the same packets as from HAProxy. That is part of [L6](L6-retried-failover.md), and is given up with it.
+**What remained.** A fault of this kind that starts in the round trip between that acknowledgement and the arrival of the rest. The primary then sees
+the same packets as from HAProxy.
 
 **Failed attempt.** Only the acknowledgement number of the reset can differ, and Linux discards it. On loopback, one caller aborted after it had read 200 further bytes, and another
 after its socket had dropped them. The sender saw the same in both cases: `ECONNRESET`, 200 bytes in `SIOCOUTQ`, and equal `tcpi_bytes_acked`, `tcpi_delivered` and `tcpi_segs_in`. Splitting the response
 further only moves the ambiguity to its last segment. Reading the reset itself would need a raw socket, which the primary has no privilege for.
 
-**Test.** `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response` in `crates/primary`. The expected failure for
-what remains is `report_no_acknowledgement_after_a_reset_between_the_first_byte_and_the_remainder` in `crates/runtime`.
+**Fix.** A lag now [requires a key](L6-retried-failover.md), and nothing inspects acknowledgements.
 
-**Cost.** A failover's response takes one more round trip and the caller's delay of an acknowledgement, about 40 ms on Linux. Both round trips must fit
-into the 1 s for a delivery. Otherwise the next keyless failover with the same lag counts as a retry.
+**Test.** `require_an_idempotency_key_for_a_failover_with_a_lag` in `crates/primary`.

@@ -101,7 +101,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | L3 | fixed | [a rename in a deploy loses the stored values](L3-rename-loses-values.md) |
 | L4 | fixed | [a slot that changes during a snapshot skips commits](L4-slot-changed-during-snapshot.md) |
 | L5 | fixed | [a delayed append committed parts that no server had](L5-delayed-append.md) |
-| L6 | **partly fixed**, the rest **given up** | [a retried failover discards commits twice](L6-retried-failover.md) |
+| L6 | fixed | [a retried failover discards commits twice](L6-retried-failover.md) |
 | L7 | fixed | [a reused idempotency key drops a write](L7-reused-idempotency-key.md) |
 | L8 | fixed | [unnoticed corruption of an idle stream](L8-latent-corruption.md) |
 | L9 | fixed | [two voters without their volumes discarded commits](L9-two-empty-voters.md) |
@@ -483,7 +483,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N653 | fixed | [a gateway never became ready at a round trip of 400 ms](N653-distant-gateway-never-starts.md) |
 | N654 | **open** | [the retry of a slow failure delays its whole connection](N654-retry-delays-its-connection.md) |
 | N670 | fixed | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
-| N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
+| N671 | fixed | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
 | N707 | fixed | [`quote_all_identifiers` made `text` an unsupported type](N707-quoted-type-names.md) |
 | N723 | fixed | [a gateway far from its engines never left a replaced log](N723-distant-gateway-never-leaves-replaced-log.md) |

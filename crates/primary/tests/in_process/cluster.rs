@@ -151,8 +151,7 @@ impl Cluster {
     fn create_primary(&mut self, index: usize) -> Primary {
         let config =
             PrimaryConfig { name: format!("primary-{index}"), seed: self.random.random(), ..self.config.clone() };
-        let mut primary = Primary::new(config, self.metrics[index].clone());
-        primary
+        Primary::new(config, self.metrics[index].clone())
     }
 
     fn close_links(&mut self, node_index: usize) {

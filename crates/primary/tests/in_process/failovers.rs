@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use livejoin_primary::Request;
-use livejoin_progress::Version;
 use livejoin_protocol::writer::WRITER_LEASE;
 use rand::Rng;
 use serde_json::json;
