@@ -20,6 +20,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Windows that move with `now()`](now.md)
 - [Row encoding](row-encoding.md)
 - [Collations](collations.md)
+- [Guards that are safe by construction](guards.md)
 - [Isolation from large results and transactions](isolation.md)
 
 ## The log and its writer
@@ -299,7 +300,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N132 | fixed | [the resume of a lagging query blocked every new query](N132-lagging-resume.md) |
 | N133 | fixed | [Firefox reconnected a minute after a long outage](N133-firefox-backoff.md) |
 | N134 | fixed | [a `subscribe` on a saturated link was never answered](N134-slow-link-starves-subscribe.md) |
-| N135 | **partly fixed**, **given up** | [`check` accepted guards that NULL or one list element satisfied](N135-optional-and-list-parameters.md) |
+| N135 | fixed | [`check` accepted guards that one special value satisfied](N135-optional-and-list-parameters.md) |
 | N136 | fixed | [`fetchRows` lacked a commit that the client had confirmed](N136-fetch-rows-goes-back.md) |
 | N137 | fixed | [a restarted gateway refused valid tokens](N137-pending-key-set.md) |
 | N138 | fixed | [`loadMore` replaced every loaded row and key](N138-load-more-replaces-rows.md) |
@@ -508,15 +509,17 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
 | N1010 | **open** | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |
 | N1011 | **open** | [an origin's time causes a reload at the upgrade](N1011-origin-time-reloads-at-the-upgrade.md) |
-| N1012 | **open** | [`check` accepts further weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |
-| N1013 | **open** | [a value that is compared with a cast of a domain array is rounded](N1013-cast-of-a-domain-array.md) |
+| N1012 | fixed | [`check` accepted weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |
+| N1013 | fixed | [a value that is compared with a cast of a domain array is rounded](N1013-cast-of-a-domain-array.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
-| N812 | **partly fixed** | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N812 | fixed | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N871 | fixed | [`FROM ONLY` a partitioned table returned its partitions' rows](N871-only-a-partitioned-table.md) |
 | N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
-| N915 | **partly fixed** | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
+| N915 | fixed | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
+| E6 | fixed | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
+| E11 | fixed | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
 | N971 | fixed | [one hidden name copies its table at every advance of another slot](N971-lagging-slot-repeats-copies.md) |
