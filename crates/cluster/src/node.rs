@@ -25,6 +25,11 @@ pub trait Environment {
     /// Returns the wall clock, which may jump.
     fn get_unix_time_us(&self) -> u64;
 
+    /// Returns an upper bound on the time that `get_time` has missed since the start, as while the machine was suspended.
+    fn get_suspended_duration(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Starts to connect. Messages can be sent at once; a failure arrives as [`Node::handle_link_closed`].
     fn open_link(&mut self, address: &Address) -> LinkId;
 

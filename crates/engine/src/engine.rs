@@ -9,7 +9,7 @@ use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPres
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, LogContext, ViewRequest, ViewResponse};
+use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
 use livejoin_protocol::writer::get_restart_number;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
@@ -113,7 +113,7 @@ impl Engine {
         let gateway = self.gateways.get_or_insert_link(link);
         match request {
             ViewRequest::Hello => {}
-            ViewRequest::Probe => environment.send_message(link, ViewResponse::ProbeAnswer.into()),
+            ViewRequest::Probe(probe) => self.reader.probes.add_probe(&mut gateway.probes, probe),
             ViewRequest::Pong => gateway.window.handle_pong(environment.get_time()),
             ViewRequest::Cancel(fetches) => fetches.into_iter().for_each(|(view, id)| gateway.cancel_fetch(view, id)),
             ViewRequest::Fetch(fetches) => {
@@ -181,7 +181,7 @@ impl Engine {
                     self.gateways.invalidate_contexts();
                 }
                 (ReaderEvent::HeadConfirmed { request_id, head }, replica) => {
-                    let restart_number = self.reader.get_attestation(now).map(|it| get_restart_number(it.epoch));
+                    let restart_number = self.reader.get_writer_status().map(|it| get_restart_number(it.epoch));
                     let may_precede_gap = replica.as_ref().is_some_and(|Replica { application, .. }| {
                         !application.is_from_postgres()
                             && restart_number != Some(application.writer_state.restart_number)
@@ -277,7 +277,7 @@ impl Engine {
             Some(replica) => {
                 // A gateway that skips a deploy stalls the tabs of slower engines, so each deploy gets a context.
                 if let Some(application) = replica.unpublished_application.replace(encoded) {
-                    let context = create_log_context(&self.reader, replica, environment.get_time());
+                    let context = create_log_context(&self.reader, replica);
                     let superseded_version = replica.newest_deploy_version;
                     // After a fork, `context.timelines` is not that of the superseded deploy.
                     if superseded_version.timeline == context.version.timeline {
@@ -379,10 +379,11 @@ impl Engine {
             gateways.request_batches();
         }
         replica.unpublished_application = None;
-        let create_context = || create_log_context(reader, replica, now);
+        let create_context = || create_log_context(reader, replica);
         let contact = LogContact {
             is_following_log: reader.get_current_feed().is_some(),
-            attestation: reader.get_attestation(environment.get_time()),
+            writer_status: reader.get_writer_status(),
+            probes: &reader.probes,
         };
         let (batch_count, batch_deadline) =
             gateways.send_batches(environment, published, &availability.report, contact, create_context);
@@ -391,7 +392,7 @@ impl Engine {
     }
 }
 
-fn create_log_context(reader: &LogReader, replica: &Replica, now: Instant) -> LogContext {
+fn create_log_context(reader: &LogReader, replica: &Replica) -> LogContext {
     let state = reader.get_log_state().expect("a replica follows a log");
     LogContext {
         log_tag: replica.log_tag,
@@ -400,7 +401,7 @@ fn create_log_context(reader: &LogReader, replica: &Replica, now: Instant) -> Lo
         application: state.application.clone().expect("a replica has an application"),
         previous_deploy_version: replica.previous_deploy_version,
         is_following_log: reader.get_current_feed().is_some(),
-        has_writer: reader.get_attestation(now).is_some(),
+        has_writer: reader.get_writer_status().is_some(),
     }
 }
 

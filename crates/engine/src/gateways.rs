@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Frontier;
-use livejoin_protocol::attestation::Attestation;
+use livejoin_protocol::attestation::{PendingProbes, ProbeRelay, WriterStatus};
 use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
 use livejoin_protocol::view::{
     AvailabilityReport, Batch, BatchPart, EndCause, HEARTBEAT_INTERVAL, LogContext, ViewEvent, ViewId, ViewResponse,
@@ -50,10 +50,11 @@ pub(crate) struct Subscriber {
     pub view: ViewId,
 }
 
-/// The fields of a `Batch` that describe the engine's contact with the log.
-pub(crate) struct LogContact {
+/// What gateways are told of the engine's contact with the log.
+pub(crate) struct LogContact<'a> {
     pub is_following_log: bool,
-    pub attestation: Option<Attestation>,
+    pub writer_status: Option<WriterStatus>,
+    pub probes: &'a ProbeRelay,
 }
 
 #[derive(Default)]
@@ -89,6 +90,7 @@ pub(crate) struct GatewayLink {
     pub window: SendWindow,
     withheld: WithheldEvents,
     pub demand: FrontierDemand,
+    pub probes: PendingProbes,
     is_batch_urgent: bool,
     has_context: bool,
     has_availability_report: bool,
@@ -107,6 +109,7 @@ impl GatewayLink {
             window,
             withheld: WithheldEvents::default(),
             demand: FrontierDemand::default(),
+            probes: PendingProbes::default(),
             is_batch_urgent: false,
             has_context: false,
             has_availability_report: false,
@@ -329,13 +332,16 @@ impl Gateways {
         environment: &mut dyn Environment,
         published: &PublishedFrontier,
         availability_report: &AvailabilityReport,
-        LogContact { is_following_log, attestation }: LogContact,
+        LogContact { is_following_log, writer_status, probes }: LogContact<'_>,
         create_context: impl Fn() -> LogContext,
     ) -> (u64, Option<Instant>) {
         let (now, frontier) = (environment.get_time(), published.frontier);
         let mut batch_count = 0;
         let mut has_releasable_events = false;
         for (id, link) in &mut self.links {
+            if let Some(attestation) = probes.take_attestation(&mut link.probes) {
+                environment.send_message(*id, ViewResponse::Attestation(attestation).into());
+            }
             link.window.expire_measurement(now);
             has_releasable_events |= link.release_events(environment, *id, self.slice_bytes_max);
             if !link.demand.observe_frontier(frontier) && !link.is_batch_due(now) {
@@ -364,7 +370,7 @@ impl Gateways {
                 exceptions,
                 is_streaming,
                 is_following_log,
-                attestation,
+                writer_status,
             };
             environment.send_message(*id, ViewResponse::Batch(batch).into());
             if link.window.record_sent_bytes(std::mem::take(&mut link.windowed_bytes), now) {

@@ -96,7 +96,7 @@ impl Driver {
             exceptions: vec![],
             is_streaming: false,
             is_following_log: true,
-            attestation: None,
+            writer_status: None,
         }))
     }
 

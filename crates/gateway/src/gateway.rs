@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
+use livejoin_protocol::attestation::{PROBE_INTERVAL, STALENESS_THRESHOLD};
 use livejoin_protocol::client::{QueryRequest, ServerMessage, error_code};
 use livejoin_protocol::view::{LogContext, ViewRequest, ViewResponse};
 use livejoin_sql::Application;
@@ -28,7 +29,8 @@ use crate::{
     Termination, Writability,
 };
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// Each tick sends one probe.
+const TICK_INTERVAL: Duration = PROBE_INTERVAL;
 
 /// The lag of connections is checked once in this many ticks.
 const LAG_CHECK_TICK_COUNT: usize = 2;
@@ -56,6 +58,9 @@ pub struct Gateway<Transport> {
     transport: Transport,
     services: Services,
     context: Option<LogContext>,
+    /// Present while a gateway whose log has a writer awaits its first round trip. It is not ready meanwhile, since it
+    /// would report current rows as stale.
+    first_round_trip_deadline: Option<Instant>,
     log_succession: LogSuccession,
     connections: SlotMap<ConnectionId, Connection>,
     /// The WebSockets that await `hello`, the oldest first. Those that no longer do are removed only from the front.
@@ -98,7 +103,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             output: MessageBuffer::default(),
             timers: BTreeSet::new(),
             reset_pacer: ResetPacer::new(Duration::from_millis(config.max_reset_delay_ms.into()), now),
-            freshness: Freshness::default(),
+            freshness: Freshness::new(now),
             watched_connections: Vec::new(),
             lowest_frontier: None,
             now,
@@ -109,6 +114,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             transport,
             services,
             context: None,
+            first_round_trip_deadline: None,
             log_succession: LogSuccession::default(),
             connections: SlotMap::default(),
             anonymous_connections: VecDeque::new(),
@@ -262,6 +268,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     fn read_clocks(&mut self, environment: &dyn Environment) {
         self.services.now = environment.get_time();
+        self.services.freshness.suspended_duration = environment.get_suspended_duration();
         self.services.unix_time_us = environment.get_unix_time_us();
         self.services.unix_time_s = self.services.unix_time_us / 1_000_000;
     }
@@ -338,9 +345,14 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tracing::warn!("the log has been replaced; closing all connections");
             self.close_connections(self.connections.keys().collect(), "the log has been replaced");
             self.services.upstream.close_links_with_context(environment);
-            self.services.freshness = Freshness::default();
+            self.services.freshness.clear_checkpoints();
             self.services.upstream.superseded_log_tags = self.log_succession.superseded_tags.iter().copied().collect();
             self.context = None;
+        }
+        if self.context.is_none() && context.has_writer {
+            self.first_round_trip_deadline = Some(self.services.now + STALENESS_THRESHOLD);
+            let probe = self.services.freshness.create_probe(self.services.now);
+            environment.send_message(link, ViewRequest::Probe(probe).into());
         }
         let version = context.version;
         if self.context.as_ref().is_none_or(|current| current.version <= version)
@@ -396,15 +408,12 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
             self.services.upstream.handle_own_pause(now);
         }
-        self.report_pause_to_freshness(now);
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
         if self.context.is_some() || self.log_succession.can_choose_first_log() {
             self.services.upstream.handle_tick(environment);
         }
-        if self.services.freshness.is_calibrating() {
-            self.services.upstream.send_probes(environment);
-        }
+        self.services.upstream.send_probe(environment, self.services.freshness.create_probe(now), self.tick_count);
         self.services.upstream.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
         if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
@@ -426,11 +435,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
     }
 
-    /// A pause cannot be told from a step of the own clock, which would count as a delay of every attestation.
-    fn report_pause_to_freshness(&mut self, now: Instant) {
-        if self.tick_count > 0 && now >= self.next_tick_at + LAG_THRESHOLD {
-            self.services.freshness.handle_pause(self.next_tick_at);
-        }
+    fn check_first_round_trip(&mut self) {
+        let Services { freshness, upstream, now, .. } = &self.services;
+        self.first_round_trip_deadline.take_if(|deadline| {
+            *deadline <= *now || freshness.get_current_time(upstream.get_highest_frontier()).is_some()
+        });
     }
 
     fn check_connection_lags(&mut self) {
@@ -524,15 +533,13 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
                     self.services.upstream.handle_availability_report(link, report, environment.get_time())
                 }
                 ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
-                ViewResponse::ProbeAnswer => self.services.upstream.handle_probe_answer(link),
+                ViewResponse::Attestation(attestation) => {
+                    self.services.freshness.record_attestation(attestation, environment.get_time());
+                }
                 ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
                 ViewResponse::Batch(batch) => {
-                    if let Some(attestation) = batch.attestation {
-                        let now = environment.get_time();
-                        // After a pause, queued messages can precede the next tick.
-                        self.report_pause_to_freshness(now);
-                        let is_link_undelayed = self.services.upstream.is_link_undelayed(link, now);
-                        self.services.freshness.record_attestation(attestation, now, is_link_undelayed);
+                    if let Some(status) = batch.writer_status {
+                        self.services.freshness.record_writer_status(status, environment.get_time());
                     }
                     self.services.upstream.handle_batch(environment, link, batch);
                 }
@@ -554,6 +561,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         self.read_clocks(environment);
+        self.check_first_round_trip();
         if self.services.now >= self.next_tick_at {
             self.handle_tick(environment);
         }
@@ -571,6 +579,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
 
     fn is_ready(&self) -> bool {
         self.context.is_some()
+            && self.first_round_trip_deadline.is_none()
             && self.services.authenticator.has_keys()
             && self.services.catalog.as_ref().is_none_or(|catalog| !catalog.has_collation_mismatch)
             && !self.isolation.is_isolated()

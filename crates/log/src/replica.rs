@@ -1,7 +1,9 @@
 //! The state that all services of a log server share.
 
+use std::time::Instant;
+
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_protocol::attestation::AttestationRelay;
+use livejoin_protocol::attestation::{ProbeRelay, WriterStatus};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::replication::{Gap, RepairProgress, ReplicationMessage, VoterRegistry};
 use livejoin_protocol::writer::PartHolder;
@@ -26,7 +28,9 @@ pub struct Replica {
     pub durable_head: Option<DurableHead>,
     /// Whether this voter's process is durably in its own `VoterRegistry`, which it then sends to its peers.
     pub is_registered: bool,
-    pub attestations: AttestationRelay,
+    pub probes: ProbeRelay,
+    /// From the active writer's newest heartbeat, with its arrival time.
+    pub writer_status: Option<(WriterStatus, Instant)>,
     /// Links that the server closes before it handles further input.
     pub rejected_links: Vec<LinkId>,
 }

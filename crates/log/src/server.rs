@@ -101,7 +101,8 @@ impl LogServer {
                 confirmations,
                 durable_head,
                 is_registered: false,
-                attestations: Default::default(),
+                probes: Default::default(),
+                writer_status: None,
                 rejected_links: Vec::new(),
             },
             recovery: Some(recovery),
@@ -174,6 +175,7 @@ impl LogServer {
             }
             ReaderRequest::HoldRetention { index } => self.retention.hold_record(index, environment.get_time()),
             ReaderRequest::AwaitVersion { version } => feeds.await_version(key, version),
+            ReaderRequest::Probe(probe) => feeds.add_probe(replica, key, probe),
             ReaderRequest::Unfollow { streams } => feeds.remove_streams(key, streams),
             ReaderRequest::PushParts { streams, after_index } => feeds.push_streams(key, streams, after_index),
             ReaderRequest::FetchParts { ids } => {

@@ -15,7 +15,6 @@ pub mod replication;
 pub mod versioning;
 pub mod view;
 pub mod writer;
-pub mod writer_clock;
 
 use serde::{Deserialize, Serialize};
 

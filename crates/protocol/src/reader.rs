@@ -11,7 +11,7 @@ use livejoin_data::StreamId;
 use livejoin_progress::{EpochHistory, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::Attestation;
+use crate::attestation::{Attestation, WriterStatus};
 use crate::record::{LogId, LogIdentity, LogState, Part, PartId, RecordBody, RecordPoint};
 
 /// A server sends a `ReaderResponse::Batch` at least this often on every link on which it has received a request.
@@ -62,6 +62,8 @@ pub enum ReaderRequest {
     /// Keeps the version of the record at `index` from expiring for `RETENTION_HOLD_DURATION`. Only the leader expires
     /// versions, so it is sent to every server. Not answered.
     HoldRetention { index: u64 },
+    /// Answered by `Batch::attestation`, unless a later probe is answered first. See [`crate::attestation`].
+    Probe(u64),
 }
 
 /// The version at which a reader holds a stream.
@@ -143,7 +145,9 @@ pub struct Batch {
     pub is_in_contact: bool,
     /// Readers prefer the other servers, since the leader has the most traffic.
     pub is_leader: bool,
-    /// The newest attestation of the active writer. Absent without `is_in_contact`, since that writer may be deposed.
+    /// Of the active writer, if it was heard recently. Absent without `is_in_contact`, since that writer may be deposed.
+    pub writer_status: Option<WriterStatus>,
+    /// Answers a `ReaderRequest::Probe` of this link.
     pub attestation: Option<Attestation>,
 }
 

@@ -12,7 +12,7 @@ use livejoin_data::PartitionId;
 use livejoin_progress::{Frontier, TimelineHistory, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::Attestation;
+use crate::attestation::{Attestation, WriterStatus};
 use crate::change::ChangeBody;
 pub use crate::change::ResultChange;
 
@@ -65,8 +65,8 @@ pub enum ViewRequest {
     Pong,
     /// Cancels fetches by their view and request id. The views stay open, and an answer may already be in transit.
     Cancel(Vec<(ViewId, u64)>),
-    /// Answered at once by `ProbeAnswer`, which bounds the time that later messages have spent on the link.
-    Probe,
+    /// Answered by `Attestation`, unless a later probe is answered first. See [`crate::attestation`].
+    Probe(u64),
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -96,7 +96,8 @@ pub enum ViewResponse {
     Availability(AvailabilityReport),
     /// Follows results and chunks. Further ones may wait for its `Pong`.
     Ping,
-    ProbeAnswer,
+    /// Its version may be above the link's frontier.
+    Attestation(Attestation),
 }
 
 /// Whether an engine can serve an input without waiting for the log, from best to worst.
@@ -132,7 +133,7 @@ pub struct LogContext {
     pub previous_deploy_version: Version,
     /// Whether the engine was in contact with the log's quorum when it sent this.
     pub is_following_log: bool,
-    /// Whether it also had a recent attestation of the log's writer.
+    /// Whether it also had a recent status of the log's writer.
     pub has_writer: bool,
 }
 
@@ -162,8 +163,8 @@ pub struct Batch {
     pub is_streaming: bool,
     /// False while the engine has no feed that is in contact with the log's leader; the other replica may be ahead.
     pub is_following_log: bool,
-    /// The newest attestation that the engine has received. Its version may be above `frontier`.
-    pub attestation: Option<Attestation>,
+    /// As the engine's log servers report it.
+    pub writer_status: Option<WriterStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use livejoin_data::TableId;
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::Attestation;
+use crate::attestation::{Attestation, WriterStatus};
 use crate::part_batch::PartBatch;
 use crate::record::{LogId, LogIdentity, LogState, Record, RecordPoint};
 
@@ -59,7 +59,9 @@ pub enum WriterRequest {
     /// holds the current epoch is not refused.
     AcquireEpoch { writer_name: String },
     /// Answered by `Status` or `Fenced`.
-    Heartbeat(Attestation),
+    Heartbeat(WriterStatus),
+    /// Answers the probe of a `Status` of this link. It has no answer.
+    Attestation { epoch: u64, attestation: Attestation },
     /// Some or all parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
     StoreParts { epoch: u64, batch_id: u64, batches: Vec<PartBatch> },
     /// Sent to the leader. Answered by `Committed`, `Refused`, `Fenced` or `NotLeader`. `holders` have acknowledged
@@ -115,6 +117,8 @@ pub enum WriterResponse {
         leadership_id: Option<u64>,
         /// Whether a reader waits for a version above the server's head.
         is_later_version_awaited: bool,
+        /// Present if a reader has sent a probe since the previous `Status`. See [`crate::attestation`].
+        probe: Option<u64>,
     },
     PartsStored {
         batch_id: u64,

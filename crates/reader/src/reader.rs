@@ -8,9 +8,9 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
 use livejoin_progress::{Frontier, Frontiers, Version, VersionProof};
 use livejoin_protocol::Address;
-use livejoin_protocol::attestation::{Attestation, AttestationRelay, STALENESS_THRESHOLD};
+use livejoin_protocol::attestation::{PROBE_INTERVAL, ProbeRelay, WriterStatus};
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
-use livejoin_protocol::record::{LogState, RecordPoint};
+use livejoin_protocol::record::{LogState, REPLICA_COUNT, RecordPoint};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, SnapshotOutcome, StalledInput};
@@ -55,9 +55,10 @@ pub struct LogReader {
     pub(crate) withheld_streams: FxHashSet<StreamId>,
     pub(crate) events: VecDeque<ReaderEvent>,
     pub(crate) metrics: ReaderMetrics,
-    attestations: AttestationRelay,
-    /// The time of the last `poll`, unless a pause since then has been reported to `attestations`.
-    polled_at: Option<Instant>,
+    /// The consumer adds the probes of its links and takes their answers. The reader forwards them.
+    pub probes: ProbeRelay,
+    /// Present while the last probe is less than `PROBE_INTERVAL` old.
+    next_probe_at: Option<Instant>,
     next_request_id: u64,
 }
 
@@ -76,8 +77,8 @@ impl LogReader {
             withheld_streams: FxHashSet::default(),
             events: VecDeque::new(),
             metrics,
-            attestations: AttestationRelay::default(),
-            polled_at: None,
+            probes: ProbeRelay::default(),
+            next_probe_at: None,
             next_request_id: 0,
             config,
             is_undo_enabled: false,
@@ -133,9 +134,9 @@ impl LogReader {
         Some(self.servers.get_address(server_index))
     }
 
-    /// Returns the writer's newest attestation that any server has sent, unless it has expired.
-    pub fn get_attestation(&self, now: Instant) -> Option<Attestation> {
-        self.attestations.get_attestation(now)
+    /// Returns the status of the active writer, if a server has recently heard from it.
+    pub fn get_writer_status(&self) -> Option<WriterStatus> {
+        self.servers.get_writer_status()
     }
 
     /// Returns how many records the feed's server has applied beyond those that it has delivered.
@@ -321,7 +322,6 @@ impl LogReader {
         let now = environment.get_time();
         let batch = if let ReaderResponse::Batch(batch) = &response { Some(batch) } else { None };
         self.servers.record_message(server_index, link, batch, now);
-        self.report_pause_to_relay(now);
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
             ReaderResponse::Identity(identity) => {
@@ -333,8 +333,12 @@ impl LogReader {
             ReaderResponse::ForkAwaited => self.feed.is_awaiting_fork = true,
             ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
             ReaderResponse::Batch(batch) => {
-                if let Some(attestation) = batch.attestation.filter(|_| self.servers.has_chosen_log(server_index)) {
-                    self.attestations.record_attestation(attestation, now);
+                // The version of another log is not comparable with the consumer's.
+                if let Some(attestation) = batch.attestation
+                    && self.servers.has_chosen_log(server_index)
+                    && self.state.as_ref().map(|state| state.log_id) == self.servers.get_log_id()
+                {
+                    self.probes.record_attestation(attestation);
                 }
                 if self.feed.get_open_server() == Some(server_index) {
                     self.feed.is_idle = batch.records.as_ref().is_some_and(|range| range.previous == range.through)
@@ -370,10 +374,18 @@ impl LogReader {
         }
     }
 
-    /// A step of the own clock looks like a pause, and would count as a delay of every attestation.
-    fn report_pause_to_relay(&mut self, now: Instant) {
-        if let Some(paused_at) = self.polled_at.take_if(|time| now >= *time + STALENESS_THRESHOLD) {
-            self.attestations.handle_pause(paused_at);
+    /// Sends a due probe to the feed's server and the voters, since the writer may reach only some of them.
+    fn forward_probe(&mut self, environment: &mut dyn Environment) {
+        let now = environment.get_time();
+        self.next_probe_at.take_if(|time| *time <= now);
+        if self.next_probe_at.is_none()
+            && let Some(probe) = self.probes.take_due_probe()
+        {
+            self.next_probe_at = Some(now + PROBE_INTERVAL);
+            let learner_index = self.feed.get_open_server().filter(|index| *index >= REPLICA_COUNT);
+            for server_index in (0..self.servers.get_count().min(REPLICA_COUNT)).chain(learner_index) {
+                self.servers.send_request(environment, server_index, ReaderRequest::Probe(probe));
+            }
         }
     }
 
@@ -386,8 +398,6 @@ impl LogReader {
 
     /// Sends what is due and returns when to call again. Call it also after following inputs or reading a snapshot.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        self.report_pause_to_relay(environment.get_time());
-        self.polled_at = Some(environment.get_time());
         self.check_servers(environment);
         self.open_feed(environment);
         // The healthy servers hold a new log, whose rows must not reach the inputs of the previous one.
@@ -397,6 +407,7 @@ impl LogReader {
         self.follow_moved_server(environment);
         self.assign_shard_sources(environment);
         self.update_filter(environment);
+        self.forward_probe(environment);
         self.request_awaited_version(environment);
         while self.inputs.pending_bytes > self.config.pending_bytes_max
             && let Some(input) = self.inputs.find_largest_backlog()
@@ -406,7 +417,7 @@ impl LogReader {
         self.metrics.pending_bytes.set(self.inputs.pending_bytes as i64);
         self.forget_named_parts();
         self.advance_windows(environment.get_time());
-        let deadlines = [self.fetch_missing_parts(environment), self.send_loads(environment)];
+        let deadlines = [self.fetch_missing_parts(environment), self.send_loads(environment), self.next_probe_at];
         deadlines.into_iter().flatten().fold(environment.get_time() + HEALTH_CHECK_INTERVAL, Instant::min)
     }
 
@@ -462,9 +473,6 @@ impl LogReader {
 
     pub(crate) fn reset_state(&mut self, state: LogState) {
         self.servers.set_log_id(state.log_id);
-        if self.state.as_ref().is_some_and(|previous| previous.log_id != state.log_id) {
-            self.attestations = AttestationRelay::default();
-        }
         self.inputs = Inputs::new(state.head.version);
         self.parts = Parts::new(&state.topology);
         self.loads = Loads::default();

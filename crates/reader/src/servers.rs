@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
+use livejoin_protocol::attestation::WriterStatus;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
 
@@ -56,6 +57,7 @@ struct Report {
     applied_index: u64,
     is_in_contact: bool,
     is_leader: bool,
+    writer_status: Option<WriterStatus>,
     received_at: Instant,
 }
 
@@ -148,12 +150,22 @@ impl Servers {
         let server = &mut self.servers[index];
         if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.id == link) {
             live_link.record_message(now);
-            if let Some(&Batch { applied_index, is_in_contact, is_leader, .. }) = batch {
-                server.report = Some(Report { applied_index, is_in_contact, is_leader, received_at: now });
+            if let Some(&Batch { applied_index, is_in_contact, is_leader, writer_status, .. }) = batch {
+                server.report =
+                    Some(Report { applied_index, is_in_contact, is_leader, writer_status, received_at: now });
             }
         } else if let Some(load_link) = &mut server.load_link {
             load_link.record_message(now);
         }
+    }
+
+    /// Returns the status of the highest epoch in the newest reports of the chosen log's servers.
+    pub fn get_writer_status(&self) -> Option<WriterStatus> {
+        let reports =
+            self.servers.iter().filter(|server| server.has_log(self.log_id)).filter_map(|server| server.report);
+        reports
+            .max_by_key(|report| (report.writer_status.map(|status| status.epoch), report.received_at))?
+            .writer_status
     }
 
     pub fn get_log_id(&self) -> Option<LogId> {

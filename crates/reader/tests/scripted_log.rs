@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, InputId, PartitionId, StreamId, TableId, append_change};
 use livejoin_progress::{Frontiers, TimelineHistory, Version};
-use livejoin_protocol::attestation::{Attestation, UpstreamState};
 use livejoin_protocol::reader::*;
 use livejoin_protocol::record::*;
 use livejoin_protocol::{Address, Message};
@@ -196,6 +195,7 @@ impl Script {
             applied_index: self.head.index,
             is_in_contact: true,
             is_leader: self.leader_link == Some(link),
+            writer_status: None,
             attestation: None,
         };
         self.respond(link, ReaderResponse::Batch(batch));
@@ -681,6 +681,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
                 applied_index: 0,
                 is_in_contact,
                 is_leader,
+                writer_status: None,
                 attestation: None,
             };
             reader.handle_response(network, link, ReaderResponse::Batch(batch));
@@ -933,29 +934,4 @@ fn wait_five_round_trips_only_for_the_first_message_of_an_accepted_link() {
         script.reader.poll(&mut script.network);
         assert_eq!(script.network.open_links.len(), 0);
     }
-}
-
-#[test]
-fn report_the_queue_time_of_a_first_attestation_after_a_pause() {
-    let mut script = Script::start_with_loaded_inputs(usize::MAX);
-    script.network.now += Duration::from_secs(45);
-    let upstream = UpstreamState::Loading;
-    let batch = Batch {
-        records: None,
-        parts: Vec::new(),
-        applied_index: script.head.index,
-        is_in_contact: true,
-        is_leader: false,
-        attestation: Some(Attestation {
-            epoch: 1,
-            clock_id: 0,
-            sent_at_ms: 0,
-            held_ms: 0,
-            queued_ms: 0,
-            resumed_at_ms: 0,
-            upstream,
-        }),
-    };
-    script.respond(FEED, ReaderResponse::Batch(batch));
-    assert_eq!(script.reader.get_attestation(script.network.now).unwrap().queued_ms, 45_000);
 }

@@ -11,6 +11,7 @@ use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
 const STATUS: WriterResponse = WriterResponse::Status {
+    probe: None,
     leader_index: Some(0),
     disk_delay: Duration::ZERO,
     oldest_position: 0,

@@ -12,7 +12,6 @@ use rustc_hash::FxHashMap;
 
 use super::chunks::ChunkBuffers;
 use super::moves::ReportedLoad;
-use super::probes::Probes;
 use super::queue::FetchQueue;
 use super::{VERSION_MAX, ViewKey};
 use crate::ConnectionId;
@@ -64,7 +63,6 @@ pub(super) struct Link {
     pub withheld_views: FxHashMap<ViewId, WithheldView>,
     pub chunks: ChunkBuffers,
     pub fetches: FetchQueue,
-    pub probes: Probes,
     /// Since when every tick has found the link behind or silent.
     pub lagging_since: Option<Instant>,
     /// When a tick last found a slow transfer of chunks.
@@ -123,7 +121,6 @@ impl Link {
             withheld_views: FxHashMap::default(),
             chunks: ChunkBuffers::default(),
             fetches: FetchQueue::default(),
-            probes: Probes::default(),
             lagging_since: None,
             slow_transfer_at: None,
             heard_at: now,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::StreamId;
 use livejoin_progress::Version;
+use livejoin_protocol::attestation::{PendingProbes, ProbeRelay};
 use livejoin_protocol::reader::{Batch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange};
 use livejoin_protocol::record::{LogId, Part, PartEntry, PartId, Record, RecordBody, RecordPoint};
 use rustc_hash::FxHashMap;
@@ -34,6 +35,8 @@ const STREAM_COUNT_MAX: usize = 4_000_000;
 /// Heartbeats are sent on ticks, so they are due early.
 const IDLE_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_sub(TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
+/// A writer that is silent for this long is reported as absent, in time to be named as the cause of staleness.
+const WRITER_STATUS_LIFETIME: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 enum Feed {
@@ -73,11 +76,12 @@ struct Reader {
     is_identity_sent: bool,
     /// As in the newest identity that was sent.
     announced_timeline: Option<u32>,
+    probes: PendingProbes,
 }
 
 enum BatchNeed {
     Absent,
-    /// The batch has only progress or a heartbeat.
+    /// The batch has only progress, an attestation or a heartbeat.
     Paced,
     Immediate,
 }
@@ -89,6 +93,8 @@ pub struct Feeds {
     index: SubscriptionIndex,
     /// Whether `send_batches` has work besides heartbeats.
     is_dirty: bool,
+    /// The result of `ProbeRelay::get_answered_probe` in the previous round.
+    answered_probe: Option<u64>,
     pacer: ProgressPacer,
     /// The reader whose turn for a paced batch is next.
     next_paced_key: ReaderKey,
@@ -132,6 +138,7 @@ impl Feeds {
                 is_pacing_announced: false,
                 is_identity_sent: false,
                 announced_timeline: None,
+                probes: PendingProbes::default(),
             })
         })
     }
@@ -174,6 +181,10 @@ impl Feeds {
         let awaited_version = &mut self.readers[key].awaited_version;
         *awaited_version = (*awaited_version).max(Some(version));
         self.is_dirty = true;
+    }
+
+    pub fn add_probe(&mut self, replica: &mut Replica, key: ReaderKey, probe: u64) {
+        replica.probes.add_probe(&mut self.readers[key].probes, probe);
     }
 
     pub fn is_later_version_awaited(&self, head: Version) -> bool {
@@ -250,6 +261,8 @@ impl Feeds {
     pub fn send_batches(&mut self, environment: &mut dyn Environment, replica: &mut Replica, is_tick: bool) -> bool {
         let (now, head) = (environment.get_time(), replica.get_state().head);
         let is_resuming = self.resume_at.is_some_and(|time| time <= now);
+        let answered_probe = replica.probes.get_answered_probe();
+        self.is_dirty |= std::mem::replace(&mut self.answered_probe, answered_probe) != answered_probe;
         if !std::mem::take(&mut self.is_dirty) && !is_tick && !is_resuming {
             return false;
         }
@@ -262,7 +275,7 @@ impl Feeds {
                 self.lost_timeline = self.lost_timeline.max(lost_timeline);
                 environment.send_message(reader.link, ReaderResponse::ForkAwaited.into());
             }
-            match reader.get_batch_need(head, now) {
+            match reader.get_batch_need(head, &replica.probes, now) {
                 BatchNeed::Absent => {}
                 BatchNeed::Paced => paced_keys.push(key),
                 BatchNeed::Immediate => reader.send_batch(environment, replica, &mut record_budget),
@@ -314,14 +327,14 @@ impl Reader {
         self.sent_at.is_none_or(|time| time + IDLE_INTERVAL <= now)
     }
 
-    fn get_batch_need(&self, head: RecordPoint, now: Instant) -> BatchNeed {
+    fn get_batch_need(&self, head: RecordPoint, relay: &ProbeRelay, now: Instant) -> BatchNeed {
         let is_feed_waiting = match self.feed {
             Feed::Open { sent, is_live } => !is_live || (sent != head && Some(sent.version) < self.awaited_version),
             Feed::Absent | Feed::Opening { .. } => false,
         };
         if is_feed_waiting || !self.records.is_empty() || self.push_bytes.is_some() || self.sent_at.is_none() {
             BatchNeed::Immediate
-        } else if self.has_unsent_progress(head) || self.is_heartbeat_due(now) {
+        } else if self.has_unsent_progress(head) || self.is_heartbeat_due(now) || relay.has_attestation(&self.probes) {
             BatchNeed::Paced
         } else {
             BatchNeed::Absent
@@ -406,14 +419,17 @@ impl Reader {
             environment.send_message(self.link, ReaderResponse::Epochs(epochs.clone()).into());
         }
         let has_progress = records.as_ref().is_some_and(|range| range.previous != range.through);
-        if self.push_bytes.take().is_some() || has_progress || self.is_heartbeat_due(now) {
+        let attestation = replica.probes.take_attestation(&mut self.probes);
+        if self.push_bytes.take().is_some() || has_progress || attestation.is_some() || self.is_heartbeat_due(now) {
             replica.metrics.sent_batches.inc();
             replica.metrics.pushed_parts.inc_by(self.parts.len() as u64);
             let (parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
             let is_in_contact = replica.consensus.is_in_contact(now) && replica.confirmations.is_caught_up();
-            let attestation = replica.attestations.get_attestation(now).filter(|_| is_in_contact);
+            let writer_status = replica.writer_status.and_then(|(status, received_at)| {
+                (is_in_contact && now < received_at + WRITER_STATUS_LIFETIME).then_some(status)
+            });
             let is_leader = replica.consensus.is_leader();
-            let batch = Batch { records, parts, applied_index, is_in_contact, is_leader, attestation };
+            let batch = Batch { records, parts, applied_index, is_in_contact, is_leader, writer_status, attestation };
             environment.send_message(self.link, ReaderResponse::Batch(batch).into());
             self.sent_at = Some(now);
         }

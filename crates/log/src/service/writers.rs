@@ -159,8 +159,9 @@ impl Writers {
             WriterRequest::Append { record, .. }
             | WriterRequest::AppendWhenStored(record)
             | WriterRequest::AppendWithParts { record, .. } => Some(record.writer_epoch),
-            WriterRequest::Heartbeat(attestation) => Some(attestation.epoch),
+            WriterRequest::Heartbeat(status) => Some(status.epoch),
             WriterRequest::ReleaseEpoch { epoch }
+            | WriterRequest::Attestation { epoch, .. }
             | WriterRequest::StoreParts { epoch, .. }
             | WriterRequest::ConfirmEpoch { epoch, .. } => Some(*epoch),
         };
@@ -175,12 +176,15 @@ impl Writers {
         }
         let leader_index = replica.consensus.get_leader_index();
         let response = match request {
-            WriterRequest::Heartbeat(attestation) => {
-                if attestation.epoch == current_epoch {
-                    replica.attestations.record_heartbeat(attestation, now);
+            WriterRequest::Attestation { attestation, .. } => return replica.probes.record_attestation(attestation),
+            WriterRequest::Heartbeat(status) => {
+                let mut probe = None;
+                if status.epoch == current_epoch {
+                    replica.writer_status = Some((status, now));
+                    probe = replica.probes.take_due_probe();
                     request_orphan_removal(environment, replica, link);
                 }
-                self.check_unknown_epoch(replica, link, attestation.epoch);
+                self.check_unknown_epoch(replica, link, status.epoch);
                 let disk_delay = replica.storage.get_disk_delay(now);
                 let oldest_position = replica.get_state().horizon.version.position;
                 Some(WriterResponse::Status {
@@ -189,6 +193,7 @@ impl Writers {
                     oldest_position,
                     leadership_id: replica.get_leadership_id(),
                     is_later_version_awaited: self.is_later_version_awaited,
+                    probe,
                 })
             }
             WriterRequest::ReplaceLeader { epoch, leader_index: slow_leader_index } => {

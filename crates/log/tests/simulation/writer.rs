@@ -8,7 +8,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_protocol::attestation::{Attestation, UpstreamState};
+use livejoin_protocol::attestation::{UpstreamState, WriterStatus};
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogTopology, Part, REPLICA_COUNT, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterRequest, WriterResponse};
@@ -198,16 +198,8 @@ impl Writer {
             servers.for_each(|server| self.store_parts(endpoint, epoch, self.in_flight.len() - 1, server));
         }
         for server in (0..self.topology.servers.len()).filter(|_| is_retry) {
-            let attestation = Attestation {
-                epoch,
-                clock_id: 0,
-                sent_at_ms: 0,
-                held_ms: 0,
-                queued_ms: 0,
-                resumed_at_ms: 0,
-                upstream: UpstreamState::Loading,
-            };
-            self.send_request(endpoint, server, WriterRequest::Heartbeat(attestation));
+            let status = WriterStatus { epoch, upstream: UpstreamState::Loading };
+            self.send_request(endpoint, server, WriterRequest::Heartbeat(status));
             (0..self.in_flight.len()).for_each(|index| self.store_parts(endpoint, epoch, index, server));
         }
         for index in 0..self.in_flight.len() {

@@ -26,7 +26,7 @@ use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
 use livejoin_sql::{ApplicationDirectory, ApplicationSource};
 use livejoin_writer::{
-    LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, UpstreamProgress, WritePressure, WriterConfig, WriterNode,
+    LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode,
 };
 use serde_json::json;
 
@@ -307,12 +307,7 @@ impl Node for Source {
         ];
         self.handle_node_events(environment);
         if let Some(active) = &self.active {
-            let mut progress = active.get_upstream_progress();
-            // Without a quorum, another source may follow a newer primary than the one that this source observes.
-            if let UpstreamProgress::Reached { observed_at, .. } = &mut progress {
-                *observed_at = self.node.writer.get_epoch_validity_time(*observed_at);
-            }
-            self.node.writer.set_upstream_progress(progress);
+            self.node.writer.set_upstream_progress(active.get_upstream_progress());
         }
         let writer_deadline = self.node.writer.poll(environment);
         self.metrics.is_active.set(self.active.is_some().into());

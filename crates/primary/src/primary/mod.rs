@@ -297,8 +297,7 @@ impl<Caller> Node for Primary<Caller> {
         if self.is_active() {
             // The primary is its own upstream, in which a commit exists once the log has committed it.
             let version = self.node.writer.get_committed_state().head.version;
-            let observed_at = self.node.writer.get_epoch_validity_time(now);
-            self.node.writer.set_upstream_progress(UpstreamProgress::Reached { version, observed_at });
+            self.node.writer.set_upstream_progress(UpstreamProgress::Reached { version, observed_at: now });
             self.report_dropped_tables(environment);
         }
         let writer_deadline = self.node.writer.poll(environment);

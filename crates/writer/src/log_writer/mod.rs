@@ -5,7 +5,6 @@
 //!
 //! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
 
-mod attestor;
 mod blockage;
 mod group;
 mod leader_monitor;
@@ -14,6 +13,7 @@ mod pipeline;
 mod reports;
 mod servers;
 mod session;
+mod upstream_progress;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -23,27 +23,23 @@ use livejoin_cluster::{Environment, Keepalive, LinkId};
 use livejoin_data::{Change, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
+use livejoin_protocol::attestation::WriterStatus;
 use livejoin_protocol::record::{LogId, LogIdentity, LogState, REPLICA_COUNT, RecordBody, is_log_corroborated};
 use livejoin_protocol::writer::{
     HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse, get_restart_number,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::attestor::Attestor;
-pub use self::attestor::UpstreamProgress;
 use self::blockage::BlockageDetector;
 use self::leader_monitor::LeaderMonitor;
 pub use self::metrics::WriterMetrics;
 use self::reports::Reports;
 use self::servers::{Server, choose_leader, find_quorum_contact_time};
 use self::session::Session;
+pub use self::upstream_progress::UpstreamProgress;
 
 /// How long a loaded replica may take to reach the head of its writer's epoch.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// An epoch counts as current for this long after a heartbeat that reached a quorum. It equals the lease of a writer
-/// whose link has closed.
-const EPOCH_VALIDITY_PERIOD: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Debug)]
 pub struct WriterConfig {
@@ -85,7 +81,7 @@ pub struct LogWriter {
     catch_up_deadline: Option<Instant>,
     session: Option<Session>,
     /// Of the newest epoch.
-    attestor: Option<Attestor>,
+    upstream_progress: UpstreamProgress,
     /// Set by `release_epoch`, and cleared when a server reports a newer epoch.
     released_epoch: Option<u64>,
     events: VecDeque<WriterEvent>,
@@ -106,7 +102,7 @@ impl LogWriter {
             is_compression_enabled: false,
             catch_up_deadline: None,
             session: None,
-            attestor: None,
+            upstream_progress: UpstreamProgress::Loading,
             released_epoch: None,
             events: VecDeque::new(),
             metrics: WriterMetrics::default(),
@@ -187,11 +183,9 @@ impl LogWriter {
         self.session.as_ref().map(|session| session.epoch)
     }
 
-    /// Sets what the heartbeats of the current epoch attest. An epoch starts with `UpstreamProgress::Loading`.
+    /// Sets the observation from which the current epoch answers probes. An epoch starts with `UpstreamProgress::Loading`.
     pub fn set_upstream_progress(&mut self, progress: UpstreamProgress) {
-        if let Some(attestor) = &mut self.attestor {
-            attestor.progress = progress;
-        }
+        self.upstream_progress = progress;
     }
 
     /// Dequeues the next event. Call it until `None` after every message, before any method that requires an epoch.
@@ -245,7 +239,11 @@ impl LogWriter {
                 oldest_position,
                 leadership_id,
                 is_later_version_awaited,
+                probe,
             } => {
+                if let Some(probe) = probe {
+                    server.reader_probes.add_probe(probe, environment.get_time());
+                }
                 session.is_later_version_awaited |= is_later_version_awaited;
                 session.oldest_position = session.oldest_position.max(oldest_position);
                 server.record_leadership(leadership_id, environment.get_time());
@@ -358,7 +356,7 @@ impl LogWriter {
         let mut session = Session::new(epoch, &state, leader_index, environment.get_time(), self.metrics.clone());
         session.is_compressing |= self.is_compression_enabled;
         self.session = Some(session);
-        self.attestor = Some(Attestor::new(environment, epoch));
+        self.upstream_progress = UpstreamProgress::Loading;
         self.released_epoch = None;
         self.log_id = Some(state.log_id);
         self.blockage.start_epoch(state.head.index);
@@ -422,6 +420,7 @@ impl LogWriter {
             return idle_deadline;
         }
         self.follow_moved_server(environment);
+        self.send_attestations(environment);
         for server in &mut self.servers {
             if !server.poll_request_timer(environment) || (self.session.is_none() && server.is_awaiting_response()) {
                 continue;
@@ -433,9 +432,9 @@ impl LogWriter {
             if let Some(request) = self.reports.create_request(&self.config.name) {
                 server.send_request(environment, request);
             }
-            if let (Some(_), Some(attestor)) = (&self.session, &self.attestor) {
-                let attestation = attestor.create_attestation(environment.get_time());
-                server.send_probe(environment, WriterRequest::Heartbeat(attestation));
+            if let Some(Session { epoch, .. }) = self.session {
+                let upstream = self.upstream_progress.get_state(environment.get_time());
+                server.send_probe(environment, WriterRequest::Heartbeat(WriterStatus { epoch, upstream }));
             } else {
                 // Only the leader grants an epoch, so a candidate asks every server.
                 server.send_probe(environment, WriterRequest::AcquireEpoch { writer_name: self.config.name.clone() });
@@ -447,6 +446,21 @@ impl LogWriter {
         let monitor_deadline = self.leader_monitor.get_deadline(environment.get_time());
         let server_deadlines = self.servers.iter().filter_map(|server| server.next_request_at);
         server_deadlines.chain(session_deadline).chain(monitor_deadline).fold(idle_deadline, Instant::min)
+    }
+
+    /// Answers the probes that arrived before both the owner's observation and a heartbeat that a quorum has answered.
+    /// Without that heartbeat, another writer may have newer commits, or follow a newer primary.
+    fn send_attestations(&mut self, environment: &mut dyn Environment) {
+        let Some(Session { epoch, quorum_contacted_at, .. }) = self.session else { return };
+        let UpstreamProgress::Reached { version, observed_at } = self.upstream_progress else { return };
+        let verified_at = observed_at.min(quorum_contacted_at);
+        for server in &mut self.servers {
+            if let Some((link, attestation)) =
+                server.link.zip(server.reader_probes.take_attestation(version, verified_at))
+            {
+                environment.send_message(link, WriterRequest::Attestation { epoch, attestation }.into());
+            }
+        }
     }
 
     fn replace_slow_leader(&mut self, environment: &mut dyn Environment) {
@@ -486,11 +500,6 @@ impl LogWriter {
 
     pub fn get_committed_state(&self) -> &LogState {
         self.get_session().pipeline.get_committed_state()
-    }
-
-    /// Returns the latest time, up to `now`, at which no other writer is assumed to have had a newer epoch.
-    pub fn get_epoch_validity_time(&self, now: Instant) -> Instant {
-        now.min(self.get_session().quorum_contacted_at + EPOCH_VALIDITY_PERIOD)
     }
 
     /// Returns a position below which the log would refuse a fork. Its actual limit may be higher by one heartbeat.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
+use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogIdentity, REPLICA_COUNT};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest};
@@ -55,6 +56,8 @@ pub(super) struct Server {
     pub incarnation: Option<u64>,
     /// Whether the server has sent `PartsDropped` on this link.
     pub is_dropping_parts: bool,
+    /// The readers' probes that the server has forwarded on this link.
+    pub reader_probes: PendingProbes<Instant>,
 }
 
 /// A server's report that it leads.
@@ -97,6 +100,7 @@ impl Server {
             unacknowledged_batches: Vec::new(),
             incarnation: None,
             is_dropping_parts: false,
+            reader_probes: PendingProbes::default(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::attestation::Attestation;
+use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::view::{
     Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, ResetReason, ViewEvent,
     ViewId, ViewRequest, ViewResponse,
@@ -59,7 +59,7 @@ pub struct Link {
     views: BTreeMap<ViewId, View>,
     awaited_versions: BTreeSet<Version>,
     is_streaming: bool,
-    has_unanswered_probe: bool,
+    probes: PendingProbes<Instant>,
     context_index: Option<usize>,
     frontier: Option<Frontier>,
     exceptions: Vec<FrontierException>,
@@ -134,10 +134,10 @@ impl Link {
         &mut self,
         engine: &Engine,
         log: &mut Log,
-        attestation: Option<Attestation>,
+        upstream: super::Upstream,
         now: Instant,
     ) -> Vec<ViewResponse> {
-        self.read_requests(log);
+        self.read_requests(log, now);
         let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
         if self.context_index.replace(record.context_index) != Some(record.context_index) {
             let (timelines, application) = (record.timelines.clone(), record.application.encode().into());
@@ -149,11 +149,15 @@ impl Link {
                 application,
                 previous_deploy_version: log.records[previous_index].version,
                 is_following_log: !engine.is_cut_off,
-                has_writer: attestation.is_some(),
+                has_writer: upstream.get_writer_status().is_some(),
             };
             responses.push(ViewResponse::Context(context));
         }
-        responses.extend(std::mem::take(&mut self.has_unanswered_probe).then_some(ViewResponse::ProbeAnswer));
+        if let Some((version, age)) = upstream.get_observation(log).filter(|_| !engine.is_cut_off) {
+            // The round trip to the writer ends within this call.
+            let observed_at = now + Duration::from_nanos(1) - age;
+            responses.extend(self.probes.take_attestation(version, observed_at).map(ViewResponse::Attestation));
+        }
         self.advance_views(engine, log);
         self.answer_fetches(engine, log, now);
         let exceptions = engine.list_exceptions(log);
@@ -173,17 +177,17 @@ impl Link {
                 exceptions,
                 is_streaming: self.is_streaming,
                 is_following_log: !engine.is_cut_off,
-                attestation: attestation.filter(|_| !engine.is_cut_off),
+                writer_status: upstream.get_writer_status().filter(|_| !engine.is_cut_off),
             }));
         }
         responses
     }
 
-    fn read_requests(&mut self, log: &mut Log) {
+    fn read_requests(&mut self, log: &mut Log, now: Instant) {
         for request in std::mem::take(&mut self.requests) {
             match request {
                 ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
-                ViewRequest::Probe => self.has_unanswered_probe = true,
+                ViewRequest::Probe(probe) => self.probes.add_probe(probe, now),
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Cancel(ids) => self.fetches.retain(|it| !ids.contains(&(it.view, it.request_id))),
                 ViewRequest::Close(views) => {

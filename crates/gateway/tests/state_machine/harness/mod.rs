@@ -15,7 +15,7 @@ use livejoin_gateway::{
     Termination, TextPart, Writability,
 };
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::{Attestation, UpstreamState};
+use livejoin_protocol::attestation::{UpstreamState, WriterStatus};
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{Batch, EndCause, ViewResponse};
 use livejoin_protocol::{Address, Message};
@@ -122,6 +122,29 @@ pub enum Upstream {
     Uncommitted,
     State(UpstreamState),
     NoWriter,
+}
+
+impl Upstream {
+    fn get_writer_status(self) -> Option<WriterStatus> {
+        let upstream = match self {
+            Self::Reached | Self::Uncommitted => UpstreamState::Reached,
+            Self::BehindByMs(_) => UpstreamState::Behind,
+            Self::State(state) => state,
+            Self::NoWriter => return None,
+        };
+        Some(WriterStatus { epoch: 1, upstream })
+    }
+
+    /// Returns the version that the writer has observed last, and the age of that observation.
+    fn get_observation(self, log: &Log) -> Option<(Version, Duration)> {
+        let version = log.get_head().version;
+        match self {
+            Self::Reached => Some((version, Duration::ZERO)),
+            Self::BehindByMs(age_ms) => Some((version, Duration::from_millis(age_ms.into()))),
+            Self::Uncommitted => Some((Version::new(version.timeline, version.position + 1), Duration::ZERO)),
+            Self::State(_) | Self::NoWriter => None,
+        }
+    }
 }
 
 type BatchEditor = Box<dyn FnMut(&mut Batch) -> bool>;
@@ -231,37 +254,15 @@ impl Cluster {
         }
     }
 
-    fn create_attestation(&self) -> Option<Attestation> {
-        let version = self.log.get_head().version;
-        let upstream = match self.upstream {
-            Upstream::Reached => UpstreamState::Reached { version, age_ms: 0 },
-            Upstream::BehindByMs(age_ms) => UpstreamState::Reached { version, age_ms },
-            Upstream::Uncommitted => {
-                UpstreamState::Reached { version: Version::new(version.timeline, version.position + 1), age_ms: 0 }
-            }
-            Upstream::State(state) => state,
-            Upstream::NoWriter => return None,
-        };
-        Some(Attestation {
-            epoch: 1,
-            clock_id: 0,
-            sent_at_ms: self.network.elapsed.as_millis() as u64,
-            held_ms: 0,
-            queued_ms: 0,
-            resumed_at_ms: 0,
-            upstream,
-        })
-    }
-
     fn serve_link(&mut self, id: LinkId) {
-        let (now, attestation) = (self.network.get_time(), self.create_attestation());
+        let now = self.network.get_time();
         let Some(link) = self.network.links.get_mut(&id) else { return };
         let engine = &self.engines[link.engine_index];
         if engine.is_down {
             self.network.links.remove(&id);
             self.call_gateway(|gateway, network| gateway.handle_link_closed(network, id));
         } else if !engine.is_paused && self.network.elapsed >= link.opened_at + 5 * self.network.handshake_round_trip {
-            for mut response in link.serve_requests(engine, &mut self.log, attestation, now) {
+            for mut response in link.serve_requests(engine, &mut self.log, self.upstream, now) {
                 if let ViewResponse::Batch(batch) = &mut response {
                     self.batch_editor.take_if(|edit_batch| edit_batch(batch));
                 }

@@ -1,0 +1,33 @@
+//! What the owner of a `LogWriter` has observed upstream, from which the writer answers probes.
+
+use std::time::{Duration, Instant};
+
+use livejoin_progress::Version;
+use livejoin_protocol::attestation::UpstreamState;
+
+/// An observation of this age makes the writer the main cause of a stale result.
+const BEHIND_THRESHOLD: Duration = Duration::from_millis(750);
+
+/// How far the owner of a `LogWriter` has followed its upstream. The variants are those of [`UpstreamState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpstreamProgress {
+    /// `version` includes every commit that the upstream had at `observed_at`.
+    Reached {
+        version: Version,
+        observed_at: Instant,
+    },
+    Disconnected,
+    Loading,
+    Behind,
+}
+
+impl UpstreamProgress {
+    pub(super) fn get_state(self, now: Instant) -> UpstreamState {
+        match self {
+            Self::Reached { observed_at, .. } if now < observed_at + BEHIND_THRESHOLD => UpstreamState::Reached,
+            Self::Reached { .. } | Self::Behind => UpstreamState::Behind,
+            Self::Disconnected => UpstreamState::Disconnected,
+            Self::Loading => UpstreamState::Loading,
+        }
+    }
+}
