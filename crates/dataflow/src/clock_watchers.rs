@@ -50,6 +50,8 @@ struct Group {
 
 #[derive(Default)]
 pub(crate) struct ClockWatchers {
+    /// The time while the clock has no row.
+    pub initial_time_us: Option<i64>,
     groups: Slab<Group>,
     group_indexes: FxHashMap<GroupKey, usize>,
     watches: FxHashMap<Slot, Vec<BoundWatch>>,
@@ -90,7 +92,7 @@ impl ClockWatchers {
     pub fn take_woken_instances(&mut self, time: Option<i64>, buffers: &mut Buffers) -> BTreeSet<Slot> {
         let mut instances = BTreeSet::new();
         for (_, Group { expression, parameters, starts, ends }) in &self.groups {
-            let point = (expression.compute_point(parameters, time, buffers), 0);
+            let point = (expression.compute_point(parameters, time.or(self.initial_time_us), buffers), 0);
             instances.extend(starts.range(&point..).chain(ends.range(..&point)).map(|(_, instance)| *instance));
         }
         instances.iter().for_each(|&instance| self.remove_instance(instance));

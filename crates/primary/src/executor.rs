@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use livejoin_data::{Change, Schema};
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, Router, RowStore, UndoLog, advance_clock};
+use livejoin_writer::{ClockUpdate, LogWriter, Router, RowStore, UndoLog, update_clock};
 
 use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotentRequest};
 use crate::transaction::{NetChange, Operations, WriteSet};
@@ -60,8 +60,8 @@ pub(crate) struct Context<'a> {
     pub writer: &'a mut LogWriter,
     pub router: &'a mut Router,
     pub now: Instant,
-    /// The Unix time in microseconds that the next commit sets, if any.
-    pub commit_time: Option<i64>,
+    /// The next commit takes it.
+    pub clock_update: Option<ClockUpdate>,
 }
 
 impl Executor {
@@ -120,8 +120,8 @@ impl Executor {
                     return Execution::Suspended;
                 }
                 context.writer.add_commit(context.writer.get_version().position + 1);
-                if let Some(time) = context.commit_time.take() {
-                    advance_clock(context.store, context.undo_log, context.writer, time);
+                if let Some(update) = context.clock_update.take() {
+                    update_clock(context.store, context.undo_log, context.writer, update);
                 }
                 0
             }

@@ -26,6 +26,8 @@ use crate::type_name::collect_enum_types;
 #[derive(Clone, Debug)]
 pub struct Application {
     pub writer_state: WriterState,
+    /// The value of `now()` at a version without a tick, as after a rewind to before the deploy of its first reader.
+    pub initial_time_us: Option<i64>,
     schema: Arc<Schema>,
     queries_sql: String,
     /// In file order.
@@ -86,6 +88,8 @@ pub struct RefusedQuery {
 struct EncodedApplication {
     #[serde(flatten)]
     writer_state: WriterState,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    initial_time_us: Option<i64>,
     schema: Arc<Schema>,
     queries_sql: String,
 }
@@ -182,6 +186,7 @@ impl Application {
         }
         Ok(Self {
             writer_state: WriterState::default(),
+            initial_time_us: None,
             schema,
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
@@ -198,13 +203,18 @@ impl Application {
     /// Compiles the same queries against `schema`.
     pub fn replace_schema(&self, schema: Schema) -> Self {
         let application = Self::compile_each_query(Arc::new(schema), &self.queries_sql);
-        Self { writer_state: self.writer_state.clone(), ..application.expect("the queries were split before") }
+        Self {
+            writer_state: self.writer_state.clone(),
+            initial_time_us: self.initial_time_us,
+            ..application.expect("the queries were split before")
+        }
     }
 
     /// Encodes the schema and the query texts. Plans are not stored: [`Self::decode`] compiles them again.
     pub fn encode(&self) -> Vec<u8> {
         let encoded = EncodedApplication {
             writer_state: self.writer_state.clone(),
+            initial_time_us: self.initial_time_us,
             schema: self.schema.clone(),
             queries_sql: self.queries_sql.clone(),
         };
@@ -216,8 +226,9 @@ impl Application {
     /// A stored query that this build refuses fails alone, with the queries that it guards: [`Self::get_query`] returns
     /// the cause.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let EncodedApplication { writer_state, schema, queries_sql } = EncodedApplication::decode(bytes)?;
-        Ok(Self { writer_state, ..Self::compile_each_query(schema, &queries_sql)? })
+        let EncodedApplication { writer_state, initial_time_us, schema, queries_sql } =
+            EncodedApplication::decode(bytes)?;
+        Ok(Self { writer_state, initial_time_us, ..Self::compile_each_query(schema, &queries_sql)? })
     }
 
     /// Returns the `writer_state` of `decode(bytes)`, and compiles no query.

@@ -13,7 +13,7 @@ mod store;
 mod undo;
 mod workers;
 
-pub use clock::{TICK_INTERVAL, advance_clock, read_clock};
+pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_clock};
 pub use livejoin_sql::withdraw_routings;
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
 pub use node::{NodeEvent, WriterNode};

@@ -50,7 +50,7 @@ impl Circuit {
         self.clock.iter_mut().for_each(|clock| clock.has_time = false);
     }
 
-    fn read_time(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> bool {
+    fn read_time(&mut self, Resources { arrangements, buffers, hasher, clock_watchers, .. }: &mut Resources) -> bool {
         let (clock, definition) =
             self.clock.as_mut().zip(self.program.clock.as_ref()).expect("the plan reads the clock");
         let input = &mut self.inputs[definition.input];
@@ -70,7 +70,7 @@ impl Circuit {
             let StepKind::Operator(operator) = self.program.steps[step].kind else { unreachable!("it has thresholds") };
             let mut crossing_count = 0;
             for thresholds in self.operators[operator].get_thresholds() {
-                thresholds.set_time(time, buffers);
+                thresholds.set_time(time.or(clock_watchers.initial_time_us), buffers);
                 crossing_count += thresholds.crossed_slots.len();
             }
             if is_crowded {
@@ -114,7 +114,7 @@ impl Circuit {
             std::iter::successors(history.find_record_after(version), |it| history.find_record_after(it.version));
         let tick = records.take_while(|record| limit.is_none_or(|limit| *record < limit)).find(|record| {
             let time = get_updated_time(history.get_update(history.find_updates(record.version).end - 1));
-            !watches.iter().all(|watch| watch.contains_time(time, buffers))
+            !watches.iter().all(|watch| watch.contains_time(time.or(clock_watchers.initial_time_us), buffers))
         });
         clock_watchers.set_watches(input.watcher.expect("an instance with records watches the clock"), watches);
         tick

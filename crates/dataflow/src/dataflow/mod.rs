@@ -119,6 +119,7 @@ impl Dataflow {
     /// views keep running, and later steps build missing indexes from the stored rows.
     pub fn set_application(&mut self, application: Arc<Application>) -> Vec<ViewId> {
         let (schema, hasher) = (application.get_schema(), self.resources.hasher);
+        self.resources.clock_watchers.initial_time_us = application.initial_time_us;
         let mut kept_programs = self.programs.clone();
         kept_programs.retain(|fingerprint, _| {
             let query = application.get_query_by_fingerprint(*fingerprint);

@@ -23,7 +23,6 @@ use super::observations::{Observation, Observations};
 use super::origin_rows::OriginRows;
 use super::step_size::StepSize;
 use super::ticks::TickTimer;
-use super::ticks::get_clock_unix_time_us;
 use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof, TransactionId};
 use crate::error::{Reload, Result, SourceError};
 use crate::metrics::SourceMetrics;
@@ -601,7 +600,7 @@ impl Ingest<'_> {
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
-            self.deploy_tables(get_clock_unix_time_us(&commit, kind));
+            self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
         }
         self.writer.add_commit(position);
         self.write_commit_time(&commit, kind);
@@ -656,6 +655,7 @@ impl Ingest<'_> {
 
     pub(super) fn deploy_application(&mut self, mut application: Application, position: u64) {
         application.writer_state = self.active.deployment.finalize_writer_state();
+        self.replica.set_initial_time(&mut application, self.environment.get_unix_time_us());
         let version = self.writer.add_deploy(self.environment, position, application.encode().into());
         let tables = application.get_schema().tables.iter();
         let waiting_tables: Vec<_> = tables.filter_map(|it| Some((&it.name, it.wait_reason.as_ref()?))).collect();

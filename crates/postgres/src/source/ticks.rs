@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use livejoin_writer::TICK_INTERVAL;
+use livejoin_writer::{ClockUpdate, TICK_INTERVAL, read_clock};
 
 use super::ingest::Ingest;
 use crate::decoder::{Commit, CommitKind};
@@ -23,22 +23,23 @@ impl Commit {
     }
 }
 
-/// Returns the value of `now()` for `commit`. The time of a replication origin is limited to PostgreSQL's own.
-pub(super) fn get_clock_unix_time_us(commit: &Commit, kind: CommitKind) -> i64 {
-    if kind.may_have_origin {
-        commit.time_us.min(kind.send_time_us) + POSTGRES_EPOCH_UNIX_US
-    } else {
-        commit.get_unix_time_us()
-    }
-}
-
 impl Ingest<'_> {
+    /// Returns the value of `now()` for `commit`. The time of a replication origin lies between the previous one and PostgreSQL's own.
+    pub(super) fn get_clock_unix_time_us(&self, commit: &Commit, kind: CommitKind) -> i64 {
+        if !kind.may_have_origin {
+            return commit.get_unix_time_us();
+        }
+        let send_time_us = kind.send_time_us + POSTGRES_EPOCH_UNIX_US;
+        let previous_time_us = read_clock(self.replica.get_store()).unwrap_or(send_time_us);
+        commit.get_unix_time_us().max(previous_time_us).min(send_time_us)
+    }
+
     /// Gives the writer's newest commit the time of `commit`, if a query reads it.
     pub(super) fn write_commit_time(&mut self, commit: &Commit, kind: CommitKind) {
         if !self.replica.has_clock_readers() {
-            return;
+            return self.replica.update_clock(self.writer, ClockUpdate::Clear);
         }
-        self.replica.advance_clock(self.writer, get_clock_unix_time_us(commit, kind));
+        self.replica.advance_clock(self.writer, self.get_clock_unix_time_us(commit, kind));
         // An origin's time can be behind PostgreSQL's, so it postpones no tick.
         if !kind.may_have_origin {
             self.active.tick_timer.0 = Some(self.environment.get_time());

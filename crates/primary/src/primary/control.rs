@@ -147,8 +147,9 @@ impl<Caller> Primary<Caller> {
         &mut self,
         environment: &dyn Environment,
         position: u64,
-        application: Application,
+        mut application: Application,
     ) -> Version {
+        self.node.replica.set_initial_time(&mut application, environment.get_unix_time_us());
         let version = self.node.writer.add_deploy(environment, position, application.encode().into());
         tracing::info!(%version, "deploying an application");
         self.get_active_mut().barrier = Some(Barrier::Deploy(Arc::new(application)));

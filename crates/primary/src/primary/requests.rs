@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
+use livejoin_writer::ClockUpdate;
 use livejoin_writer::ReplicaContents;
 
 use super::{NO_QUORUM, Primary};
@@ -119,7 +120,9 @@ impl<Caller> Primary<Caller> {
             writer,
             router,
             now: budget.started_at,
-            commit_time: budget.commit_time,
+            clock_update: Some(
+                budget.commit_time.map_or(ClockUpdate::Clear, |unix_time_us| ClockUpdate::Set { unix_time_us }),
+            ),
         };
         outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {

@@ -1,7 +1,7 @@
 //! Advances the time of an idle primary.
 
 use livejoin_cluster::Environment;
-use livejoin_writer::{TICK_INTERVAL, read_clock};
+use livejoin_writer::{TICK_INTERVAL, has_clock_moved, read_clock};
 
 use super::Primary;
 use crate::Request;
@@ -15,8 +15,10 @@ impl<Caller> Primary<Caller> {
     /// A barrier waits until the log has committed everything, so no tick is added in front of one.
     pub(super) fn add_due_tick(&mut self, unix_time_us: i64) {
         let next_request = self.queue.requests.front().map(|queued| &queued.request);
-        let due_at = read_clock(self.node.replica.get_store()).map(|time| time + TICK_INTERVAL.as_micros() as i64);
-        if due_at.is_none_or(|due_at| unix_time_us >= due_at)
+        let is_due = |time| {
+            has_clock_moved(time, unix_time_us) && time.abs_diff(unix_time_us) >= TICK_INTERVAL.as_micros() as u64
+        };
+        if read_clock(self.node.replica.get_store()).is_none_or(is_due)
             && matches!(next_request, None | Some(Request::Commit { .. } | Request::GetStatus))
         {
             self.add_tick(unix_time_us);

@@ -1,5 +1,6 @@
 //! Runs primaries against real log servers in one thread, with a simulated clock, network and disks.
 
+mod clock;
 mod cluster;
 mod deploys;
 mod disk_space;

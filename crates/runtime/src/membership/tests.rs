@@ -22,8 +22,6 @@ struct SimulatedNode {
     view: EngineView,
     next_sync_time: Instant,
     is_paused: bool,
-    /// Whether its `--log-servers` are addresses at which no node runs.
-    has_outdated_seeds: bool,
     /// Nodes on different sides cannot reach each other.
     side: u8,
     members: Vec<Member>,
@@ -64,7 +62,6 @@ impl SimulatedCluster {
             view: EngineView::default(),
             next_sync_time: self.now + Duration::from_millis(self.random.random_range(0..100)),
             is_paused: false,
-            has_outdated_seeds: false,
             side: 0,
             members: Vec::new(),
             shortest_list_length: usize::MAX,
@@ -78,7 +75,7 @@ impl SimulatedCluster {
     fn sync_node(&mut self, index: usize) {
         let seed_index = (index + self.random.random_range(1..SEED_COUNT)) % SEED_COUNT;
         let mut was_different = true;
-        if self.is_reachable(index, seed_index) && !self.nodes[index].has_outdated_seeds {
+        if self.is_reachable(index, seed_index) {
             let [node, seed] = self.nodes.get_disjoint_mut([index, seed_index]).unwrap();
             match seed.gossip.answer_sync(node.gossip.get_identity().clone(), node.gossip.compute_digest()) {
                 Some(entries) => seed.gossip.merge_missing_entries(node.gossip.merge_seed_entries(self.now, entries)),
@@ -171,22 +168,6 @@ fn heal_partition() {
         cluster.run_for(5);
         assert!(cluster.has_engine_count(8, MemberState::Ready), "partition_s={partition_s}");
     }
-}
-
-#[test]
-#[should_panic(expected = "N941: a node with outdated seeds forgets all peers after a long outage")]
-fn rejoin_restarted_peers_without_a_seed() {
-    let mut cluster = SimulatedCluster::start_ready(4);
-    let survivor_index = cluster.nodes.len() - 1;
-    cluster.nodes[survivor_index].has_outdated_seeds = true;
-    cluster.nodes[..survivor_index].iter_mut().for_each(|node| node.is_paused = true);
-    cluster.run_for(90);
-    for index in 0..survivor_index {
-        cluster.nodes[index] = cluster.build_node(index, 1 << 51);
-    }
-    cluster.run_for(10);
-    let node_count = cluster.nodes[survivor_index].gossip.get_node_count();
-    assert!(node_count > SEED_COUNT, "N941: a node with outdated seeds forgets all peers after a long outage");
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Deployment {
     pub estimate_generation: u32,
     /// The id under which a PostgreSQL source stores each table. A table that is copied again gets a new one.
     pub table_ids: [u32; Table::COUNT],
+    /// The value of `now()` at a version without a tick.
+    pub initial_time_us: Option<i64>,
     pub has_waiting_table: bool,
     pub has_routing_backfill: bool,
     pub has_fan_out_routing: bool,
@@ -34,6 +36,7 @@ impl Deployment {
         variant: Variant::ALL_CHANGES,
         estimate_generation: 1,
         table_ids: [0; Table::COUNT],
+        initial_time_us: None,
         has_waiting_table: false,
         has_routing_backfill: false,
         has_fan_out_routing: false,
@@ -58,6 +61,7 @@ impl Deployment {
     }
 
     fn describe_application(self, application: &Application) -> Self {
+        assert!(application.initial_time_us.is_some() || !application.reads_clock(), "now() can be NULL");
         let variant = Variant::find_variant(application);
         let routings = &application.get_schema().routings;
         let has_routing_backfill = routings.iter().any(Routing::needs_backfill);
@@ -73,6 +77,7 @@ impl Deployment {
             has_fan_out_routing,
             has_rejected_route,
             routing_positions,
+            initial_time_us: application.initial_time_us,
             ..self
         }
     }

@@ -221,7 +221,7 @@ impl View {
             }
             Query::Constant => vec![vec![json!(1)]],
             Query::Overdue => {
-                let bound = database.unix_time_us.map(|time| time / 250_000 % 40);
+                let bound = database.unix_time_us.or(deployment.initial_time_us).map(|time| time / 250_000 % 40);
                 let comments = list_rows(Table::Comments).filter(|row| row.get_value(Score) < bound);
                 comments.map(|row| create_row([row.get_value(Id), row.get_value(Score)])).collect()
             }
