@@ -21,6 +21,12 @@ pub struct FairQueue<Item> {
 #[must_use]
 pub struct Turn(Tenant);
 
+impl Turn {
+    pub fn get_tenant(&self) -> &Tenant {
+        &self.0
+    }
+}
+
 impl<Item> Default for FairQueue<Item> {
     fn default() -> Self {
         Self { queues: BTreeMap::new(), turns: BTreeMap::new(), virtual_time: 0, arrival_count: 0, length: 0 }

@@ -55,7 +55,7 @@ impl Engine {
 
     fn find_awaited_loads(&self, replica: &Replica, now: Instant) -> BTreeMap<InputId, DelayedInput> {
         let (mut inputs, mut loading_streams) = (BTreeMap::new(), None);
-        let fetches = self.fetches.list_waiting_fetches().take(INSPECTED_FETCH_COUNT_MAX);
+        let fetches = self.fetches.iter_blocked_fetches().take(INSPECTED_FETCH_COUNT_MAX);
         for fetch in fetches.filter(|fetch| fetch.received_at + REPORTED_DELAY_MIN <= now) {
             let Some(query) = replica.application.get_query_by_fingerprint(fetch.request.query_fingerprint) else {
                 continue;

@@ -19,7 +19,6 @@ use livejoin_store::Store;
 use crate::availability::AvailabilityReporter;
 use crate::backlog::VersionRange;
 use crate::bases::{Bases, StorageConfig};
-use crate::fetch_queue::FETCH_BACKLOG_COUNT_MIN;
 use crate::fetches::{FetchContext, Fetches};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
@@ -84,7 +83,7 @@ impl Engine {
             reader,
             replica: None,
             gateways: Gateways::new(config.limits.get_slice_bytes_max()),
-            fetches: Fetches::new(config.limits),
+            fetches: Fetches::default(),
             published: PublishedFrontier::new(),
             idle_store: store,
             placement: None,
@@ -115,7 +114,11 @@ impl Engine {
             ViewRequest::Hello => {}
             ViewRequest::Probe(probe) => self.reader.probes.add_probe(&mut gateway.probes, probe),
             ViewRequest::Pong => gateway.window.handle_pong(environment.get_time()),
-            ViewRequest::Cancel(fetches) => fetches.into_iter().for_each(|(view, id)| gateway.cancel_fetch(view, id)),
+            ViewRequest::Cancel(fetches) => {
+                for (view, request_id) in fetches {
+                    self.gateways.cancel_fetch(Subscriber { link, view }, request_id);
+                }
+            }
             ViewRequest::Fetch(fetches) => {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));
@@ -126,7 +129,7 @@ impl Engine {
             ViewRequest::Close(views) => {
                 let now = environment.get_time();
                 for view in views {
-                    let id = gateway.close_view(view).and_then(|link_view| link_view.view);
+                    let id = self.gateways.close_view(Subscriber { link, view });
                     if let (Some(id), Some(replica)) = (id, &mut self.replica) {
                         replica.views.set_receives_deltas(id, Subscriber { link, view }, false);
                         match replica.dataflow.is_view_busy(id) {
@@ -186,7 +189,7 @@ impl Engine {
                         !application.is_from_postgres()
                             && restart_number != Some(application.writer_state.restart_number)
                     });
-                    self.fetches.handle_head_confirmed(request_id, head.version, may_precede_gap);
+                    self.fetches.handle_head_confirmed(request_id, head.version, may_precede_gap, now);
                     self.verification.handle_head_confirmed(environment, &self.reader, request_id, head.version);
                 }
                 (_, None) => unreachable!("only a replica follows inputs"),
@@ -202,7 +205,7 @@ impl Engine {
                 }
                 (ReaderEvent::Changes { input, previous, version, parts }, Some(replica)) => {
                     if let InputId::Stream(stream) = input {
-                        self.fetches.queue.handle_change(stream.partition, version);
+                        self.fetches.handle_change(stream.partition, version);
                     }
                     replica.apply_changes(&mut self.reader, input, VersionRange { previous, version }, &parts, now);
                 }
@@ -240,7 +243,7 @@ impl Engine {
         if let Some(replica) = self.replica.take() {
             self.idle_store = replica.bases.map(Bases::into_store);
             tracing::warn!(?cause, "reloading all inputs");
-            self.fetches = Fetches::new(self.config.limits);
+            self.fetches = Fetches::default();
             self.releases = Releases::default();
             self.gateways.closed_subscribers.clear();
             self.availability = AvailabilityReporter::default();
@@ -250,10 +253,7 @@ impl Engine {
                 self.gateways.links.drain().for_each(|(link, _)| environment.close_link(link));
                 self.published = PublishedFrontier::new();
             }
-            let list_subscribers = |(link, gateway): (&LinkId, &crate::gateways::GatewayLink)| {
-                gateway.views.keys().map(|view| Subscriber { link: *link, view: *view }).collect::<Vec<_>>()
-            };
-            for subscriber in self.gateways.links.iter().flat_map(list_subscribers).collect::<Vec<_>>() {
+            for subscriber in self.gateways.list_subscribers() {
                 end_subscription(&mut self.gateways, subscriber, EndCause::Invalidated);
             }
         }
@@ -288,6 +288,7 @@ impl Engine {
                 replica.previous_deploy_version = replica.newest_deploy_version;
                 replica.newest_deploy_version = replica.newest_deploy_version.max(version);
                 replica.set_application(&mut self.reader, &mut self.gateways, application);
+                self.fetches.wake_blocked_fetches(environment.get_time());
             }
             None => {
                 let bases = self.idle_store.take().map(|store| Bases::open(store, self.config.storage, log_id));
@@ -341,7 +342,7 @@ impl Engine {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
         let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
-        let fetch_deadline = self.fetches.poll(&mut FetchContext {
+        let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
             replica,
@@ -349,16 +350,22 @@ impl Engine {
             metrics,
             memory_pressure: self.memory.pressure,
         });
-        let step_deadline = (has_plan_work || replica.backlog.has_work()).then_some(now);
+        let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
         let committed = reader.get_committed_frontier().get_complete_version();
         replica.compact_history(now, committed, self.memory.limit_history_bytes(self.config.history_bytes_max));
-        if self.fetches.get_waiting_count() >= FETCH_BACKLOG_COUNT_MIN {
+        if self.fetches.has_backlog() {
             replica.postpone_background_work(now);
         }
-        replica.update_takeover(self.fetches.queue.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN, now);
+        replica.update_takeover(self.fetches.has_takeover_backlog(), now);
         let reload_deadline = replica.reload_stale_inputs(reader, gateways, self.memory.pressure, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, now);
-        [step_deadline, fetch_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
+        [step_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
+    }
+
+    fn get_fetch_deadline(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
+        let memory_pressure = self.memory.pressure;
+        self.fetches.get_deadline(&FetchContext { environment, reader, replica, gateways, metrics, memory_pressure })
     }
 
     /// Sends the batches that are due, and returns when to call again.
@@ -424,12 +431,10 @@ impl Node for Engine {
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
         self.reader.handle_link_closed(environment, link);
         let now = environment.get_time();
-        for (view, link_view) in self.gateways.links.remove(&link).into_iter().flat_map(|gateway| gateway.views) {
-            if let (Some(id), Some(replica)) = (link_view.view, &self.replica) {
-                match replica.dataflow.is_view_busy(id) {
-                    true => self.releases.release_subscriber(id, Subscriber { link, view }),
-                    false => self.releases.retain_subscriber(id, Subscriber { link, view }, now),
-                }
+        for (id, subscriber) in self.gateways.remove_link(link) {
+            match self.replica.as_ref().expect("a view belongs to a replica").dataflow.is_view_busy(id) {
+                true => self.releases.release_subscriber(id, subscriber),
+                false => self.releases.retain_subscriber(id, subscriber, now),
             }
         }
     }
@@ -471,7 +476,7 @@ impl Node for Engine {
             self.gauges_due_at = Some(now + GAUGE_INTERVAL);
             self.update_gauges(now);
         }
-        [release_deadline, replica_deadline, read_deadline, publish_deadline]
+        [release_deadline, replica_deadline, read_deadline, publish_deadline, self.get_fetch_deadline(environment)]
             .into_iter()
             .flatten()
             .fold(reader_deadline, Instant::min)
@@ -484,11 +489,11 @@ impl Node for Engine {
     }
 
     fn is_drained(&self) -> bool {
-        self.gateways.links.values().all(|link| link.views.is_empty())
+        self.gateways.count_subscribers() == 0
     }
 
     fn count_undrained_work(&self) -> usize {
-        self.gateways.links.values().map(|link| link.views.len()).sum()
+        self.gateways.count_subscribers()
     }
 
     fn get_status(&self, environment: &dyn Environment) -> serde_json::Value {

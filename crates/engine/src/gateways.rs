@@ -18,6 +18,7 @@ use livejoin_protocol::view::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::fetches::FetchId;
 use crate::frontier::PublishedFrontier;
 use crate::frontier_demand::FrontierDemand;
 use crate::send_window::SendWindow;
@@ -59,28 +60,32 @@ pub(crate) struct LogContact<'a> {
 
 #[derive(Default)]
 pub(crate) struct LinkView {
-    /// Distinguishes this entry from an ended one with the same id, whose fetches are cancelled.
-    pub generation: u64,
     /// Set once a fetch has created the view in the dataflow.
     pub view: Option<livejoin_dataflow::ViewId>,
-    /// The request ids of its fetches that are neither answered nor cancelled.
-    pub awaited_requests: Vec<u64>,
+    /// Its fetches that are neither answered nor cancelled.
+    awaited_fetches: Vec<AwaitedFetch>,
+}
+
+struct AwaitedFetch {
+    id: FetchId,
+    request_id: u64,
 }
 
 impl LinkView {
-    /// Returns whether the request was awaited.
-    fn remove_request(&mut self, request_id: u64) -> bool {
-        let index = self.awaited_requests.iter().position(|&id| id == request_id);
-        let is_awaited = index.map(|index| self.awaited_requests.swap_remove(index)).is_some();
-        if self.awaited_requests.is_empty() {
-            self.awaited_requests = Vec::new();
+    /// Returns `None` unless the request was awaited.
+    fn remove_request(&mut self, request_id: u64) -> Option<FetchId> {
+        let index = self.awaited_fetches.iter().position(|fetch| fetch.request_id == request_id)?;
+        let fetch = self.awaited_fetches.swap_remove(index);
+        if self.awaited_fetches.is_empty() {
+            self.awaited_fetches = Vec::new();
         }
-        is_awaited
+        Some(fetch.id)
     }
 }
 
 pub(crate) struct GatewayLink {
-    pub views: FxHashMap<ViewId, LinkView>,
+    /// Private, since removing an entry must cancel its fetches.
+    views: FxHashMap<ViewId, LinkView>,
     events: Vec<ViewEvent>,
     event_bytes: usize,
     /// The part of `event_bytes` that counts toward `window`.
@@ -134,19 +139,6 @@ impl GatewayLink {
             _ => self.is_batch_urgent = true,
         }
         self.push_event(event);
-    }
-
-    /// Handles `ViewRequest::Close`.
-    pub fn close_view(&mut self, view: ViewId) -> Option<LinkView> {
-        self.withheld.remove_view(view);
-        self.views.remove(&view)
-    }
-
-    /// Handles an entry of `ViewRequest::Cancel`.
-    pub fn cancel_fetch(&mut self, view: ViewId, request_id: u64) {
-        if self.views.get_mut(&view).is_some_and(|link_view| !link_view.remove_request(request_id)) {
-            self.withheld.cancel_answer(view, request_id);
-        }
     }
 
     fn push_event(&mut self, event: ViewEvent) {
@@ -231,13 +223,22 @@ pub(crate) struct Gateways {
     pub links: FxHashMap<LinkId, GatewayLink>,
     /// The subscribers that `add_change` has closed, which their views still list.
     pub closed_subscribers: Vec<(livejoin_dataflow::ViewId, Subscriber)>,
+    /// The fetches that were cancelled, or whose view was closed, since `take_cancelled_fetches`.
+    cancelled_fetches: Vec<FetchId>,
+    fetch_count: u64,
     /// An event above this size is large.
     slice_bytes_max: usize,
 }
 
 impl Gateways {
     pub fn new(slice_bytes_max: usize) -> Self {
-        Self { links: FxHashMap::default(), closed_subscribers: Vec::new(), slice_bytes_max }
+        Self {
+            links: FxHashMap::default(),
+            closed_subscribers: Vec::new(),
+            cancelled_fetches: Vec::new(),
+            fetch_count: 0,
+            slice_bytes_max,
+        }
     }
 
     pub fn get_or_insert_link(&mut self, id: LinkId) -> &mut GatewayLink {
@@ -245,11 +246,72 @@ impl Gateways {
         self.links.entry(id).or_insert_with(|| GatewayLink::new(SendWindow::new(window_bytes_min)))
     }
 
+    /// Opens the view on its link if necessary, and awaits the answer to `request_id`.
+    pub fn register_fetch(&mut self, subscriber: Subscriber, request_id: u64) -> FetchId {
+        self.fetch_count += 1;
+        let id = FetchId(self.fetch_count);
+        let link_view = self.get_or_insert_link(subscriber.link).views.entry(subscriber.view).or_default();
+        link_view.awaited_fetches.push(AwaitedFetch { id, request_id });
+        id
+    }
+
+    /// Returns `None` if the fetch was cancelled or its view was closed.
+    pub fn find_fetch_view(&self, subscriber: Subscriber, id: FetchId) -> Option<&LinkView> {
+        let link_view = self.links.get(&subscriber.link)?.views.get(&subscriber.view)?;
+        link_view.awaited_fetches.iter().any(|fetch| fetch.id == id).then_some(link_view)
+    }
+
+    /// Handles an entry of `ViewRequest::Cancel`.
+    pub fn cancel_fetch(&mut self, subscriber: Subscriber, request_id: u64) {
+        let Some(link) = self.links.get_mut(&subscriber.link) else { return };
+        let Some(link_view) = link.views.get_mut(&subscriber.view) else { return };
+        match link_view.remove_request(request_id) {
+            Some(id) => self.cancelled_fetches.push(id),
+            None => link.withheld.cancel_answer(subscriber.view, request_id),
+        }
+    }
+
+    pub fn has_cancelled_fetches(&self) -> bool {
+        !self.cancelled_fetches.is_empty()
+    }
+
+    pub fn take_cancelled_fetches(&mut self) -> Vec<FetchId> {
+        std::mem::take(&mut self.cancelled_fetches)
+    }
+
+    /// Cancels the fetches and withheld events of `subscriber`. Returns its view in the dataflow, which still lists it.
+    pub fn close_view(&mut self, subscriber: Subscriber) -> Option<livejoin_dataflow::ViewId> {
+        let link = self.links.get_mut(&subscriber.link)?;
+        link.withheld.remove_view(subscriber.view);
+        let link_view = link.views.remove(&subscriber.view)?;
+        self.cancelled_fetches.extend(link_view.awaited_fetches.iter().map(|fetch| fetch.id));
+        link_view.view
+    }
+
+    /// Closes all views of `link`, and returns those that exist in the dataflow.
+    pub fn remove_link(&mut self, link: LinkId) -> Vec<(livejoin_dataflow::ViewId, Subscriber)> {
+        let mut subscribers = Vec::new();
+        for (view, link_view) in self.links.remove(&link).into_iter().flat_map(|gateway| gateway.views) {
+            self.cancelled_fetches.extend(link_view.awaited_fetches.iter().map(|fetch| fetch.id));
+            subscribers.extend(link_view.view.map(|id| (id, Subscriber { link, view })));
+        }
+        subscribers
+    }
+
+    pub fn list_subscribers(&self) -> Vec<Subscriber> {
+        let links = self.links.iter();
+        links.flat_map(|(&link, gateway)| gateway.views.keys().map(move |&view| Subscriber { link, view })).collect()
+    }
+
+    pub fn count_subscribers(&self) -> usize {
+        self.links.values().map(|link| link.views.len()).sum()
+    }
+
     /// Adds a `Delta` or a `Fetched`, or closes the view on the link if the link cannot carry the event.
     pub fn add_change(&mut self, subscriber: Subscriber, event: ViewEvent) {
         let Some(link) = self.links.get_mut(&subscriber.link) else { return };
         if let ViewEvent::Fetched { view, request_id, .. } = &event
-            && !link.views.get_mut(view).is_some_and(|link_view| link_view.remove_request(*request_id))
+            && link.views.get_mut(view).and_then(|link_view| link_view.remove_request(*request_id)).is_none()
         {
             return;
         }
@@ -286,6 +348,7 @@ impl Gateways {
             _ => return link.withhold_event(event),
         };
         if let Some(link_view) = link.views.remove(&subscriber.view) {
+            self.cancelled_fetches.extend(link_view.awaited_fetches.iter().map(|fetch| fetch.id));
             self.closed_subscribers.extend(link_view.view.map(|view| (view, subscriber)));
             link.add_event(ViewEvent::Ended { view: subscriber.view, cause });
         }
@@ -524,7 +587,7 @@ mod tests {
     #[test]
     fn close_no_view_because_of_a_large_answer() {
         let mut gateways = add_deltas([20, 20]);
-        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        gateways.register_fetch(Subscriber { link: LINK, view: ViewId(0) }, 1);
         add_answer(&mut gateways, 1, 35 << 20);
         add_delta(&mut gateways, ViewId(1), 400 << 10);
         (0..3).for_each(|_| add_delta(&mut gateways, ViewId(0), 10 << 20));
@@ -535,7 +598,7 @@ mod tests {
     /// 256 KiB, and returns whether the view was released before it was closed.
     fn is_answer_backlog_sent(chunk_count: usize) -> bool {
         let mut gateways = add_deltas([20]);
-        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        gateways.register_fetch(Subscriber { link: LINK, view: ViewId(0) }, 1);
         add_answer(&mut gateways, 1, 1 << 20);
         (0..24).for_each(|_| add_delta(&mut gateways, ViewId(0), 1 << 20));
         while gateways.closed_subscribers.is_empty() {
@@ -559,7 +622,9 @@ mod tests {
     fn close_a_view_whose_backlog_grows_between_small_answers() {
         for answer_bytes in [1000, 300 << 10] {
             let mut gateways = add_deltas([20]);
-            gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.extend(1..=60);
+            (1..=60).for_each(|request_id| {
+                _ = gateways.register_fetch(Subscriber { link: LINK, view: ViewId(0) }, request_id)
+            });
             // Each iteration adds 1 MiB and sends at most 512 KiB.
             for request_id in 1..=60 {
                 add_delta(&mut gateways, ViewId(0), 1 << 20);
@@ -582,7 +647,7 @@ mod tests {
     #[should_panic(expected = "N655: the deltas behind a sent answer delay other large results")]
     fn take_a_large_result_after_an_answer_with_a_burst_of_deltas() {
         let mut gateways = add_deltas([20]);
-        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        gateways.register_fetch(Subscriber { link: LINK, view: ViewId(0) }, 1);
         add_answer(&mut gateways, 1, 1 << 20);
         (0..40).for_each(|_| add_delta(&mut gateways, ViewId(0), 2 << 20));
         let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
@@ -596,11 +661,11 @@ mod tests {
     #[test]
     fn send_no_more_of_a_cancelled_answer() {
         let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
-        gateways.get_view(subscriber).unwrap().awaited_requests = vec![1, 2, 3, 4];
+        (1..=4).for_each(|request_id| _ = gateways.register_fetch(subscriber, request_id));
         (1..=2).for_each(|request_id| add_answer(&mut gateways, request_id, 1 << 20));
         let link = gateways.get_or_insert_link(LINK);
         link.withheld.pop_event(16 << 10);
-        (1..=3).for_each(|request_id| link.cancel_fetch(ViewId(0), request_id));
+        (1..=3).for_each(|request_id| gateways.cancel_fetch(subscriber, request_id));
         (3..=4).for_each(|request_id| add_answer(&mut gateways, request_id, 1 << 20));
         let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
         let describe_event = |(event, _)| match event {
@@ -617,7 +682,7 @@ mod tests {
     #[should_panic(expected = "N541: the deltas of a view wait for the first result of its next tab")]
     fn send_a_delta_before_the_first_result_of_another_tab() {
         let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
-        gateways.get_view(subscriber).unwrap().awaited_requests.push(1);
+        gateways.register_fetch(subscriber, 1);
         add_answer(&mut gateways, 1, 1 << 20);
         let is_withheld = gateways.links[&LINK].withheld.is_view_withheld(ViewId(0));
         assert!(!is_withheld, "N541: the deltas of a view wait for the first result of its next tab");

@@ -53,6 +53,8 @@ pub(crate) struct InputManager {
     reloading: BTreeSet<InputId>,
     /// The partitions in which a stream has been added, loaded, invalidated or released.
     changed_partitions: BTreeSet<PartitionId>,
+    /// The inputs with such a change or a cancelled reload, for the fetches that wait for them.
+    changed_inputs: Vec<InputId>,
 }
 
 impl InputManager {
@@ -72,6 +74,14 @@ impl InputManager {
 
     pub fn take_changed_partitions(&mut self) -> BTreeSet<PartitionId> {
         std::mem::take(&mut self.changed_partitions)
+    }
+
+    pub fn has_changed_inputs(&self) -> bool {
+        !self.changed_inputs.is_empty()
+    }
+
+    pub fn take_changed_inputs(&mut self) -> Vec<InputId> {
+        std::mem::take(&mut self.changed_inputs)
     }
 
     /// The cost follows the inputs that the engine gains and loses.
@@ -187,6 +197,7 @@ impl InputManager {
     pub fn handle_reload_cancelled(&mut self, input: InputId) {
         self.reloading.remove(&input);
         self.stale.insert(input);
+        self.changed_inputs.push(input);
     }
 
     /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard.
@@ -221,6 +232,7 @@ impl InputManager {
     }
 
     fn record_change(&mut self, input: InputId) {
+        self.changed_inputs.push(input);
         if let InputId::Stream(stream) = input {
             self.changed_partitions.insert(stream.partition);
         }

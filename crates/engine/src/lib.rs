@@ -10,7 +10,6 @@ mod bases;
 mod delays;
 mod encoding;
 mod engine;
-mod fetch_queue;
 mod fetches;
 mod frontier;
 mod frontier_demand;

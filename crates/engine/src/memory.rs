@@ -38,6 +38,9 @@ pub(crate) fn create_memory_failure(version: Version, consequence: &str) -> EndC
 impl Engine {
     /// Must be repeated while `pressure` is not normal, since a call ends at most one lane.
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure, now: Instant) {
+        if pressure == MemoryPressure::Exhausted && self.memory.pressure != pressure {
+            self.fetches.wake_blocked_fetches(now);
+        }
         self.memory.pressure = pressure;
         let Some(replica) = &mut self.replica else { return };
         replica.bases.iter_mut().for_each(|bases| bases.memory_pressure = pressure);

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId};
-use livejoin_dataflow::{Dataflow, Evaluation, PlanId, ReadRequest, ReadResponse};
+use livejoin_dataflow::{Dataflow, Evaluation, PlanId, ReadRequest, ReadResponse, Tenant};
 use livejoin_progress::{Frontier, Version};
 use livejoin_store::BaseHandle;
 
-use crate::fetches::PendingFetch;
-use crate::past_results::PastResult;
+use crate::fetches::FetchId;
+use crate::past_results::{PastResponse, PastResult};
 use crate::record_parts::merge_parts;
 
 /// The estimated size of the index entries and operator state for one row.
@@ -32,7 +32,9 @@ pub(crate) struct ReadKey {
 pub(crate) struct Request {
     pub position: u64,
     pub plan: PlanId,
-    pub fetch: PendingFetch,
+    pub parameters: Bytes,
+    pub fetch: FetchId,
+    pub tenant: Tenant,
     pub evaluation: Option<Evaluation>,
     /// Whether a read of an old base has failed for it.
     pub has_base_failed: bool,
@@ -43,9 +45,8 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    pub fn attach_result(mut self, result: PastResult) -> PendingFetch {
-        self.fetch.past_result = Some(Box::new((self.position, result)));
-        self.fetch
+    pub fn into_response(self, result: PastResult) -> PastResponse {
+        PastResponse { fetch: self.fetch, position: self.position, result }
     }
 }
 
@@ -204,11 +205,9 @@ impl PastRead {
 
     /// Continues the evaluation of the oldest request for about `fuel` rows. The rows must have reached its position.
     pub fn evaluate_next_request(&mut self, fuel: usize) -> Option<PastResult> {
-        let Request { position, plan, fetch, evaluation, .. } = self.requests.last_mut()?;
+        let Request { position, plan, parameters, tenant, evaluation, .. } = self.requests.last_mut()?;
         if evaluation.is_none() {
-            let Ok(started) =
-                self.dataflow.start_evaluation(*plan, &fetch.request.parameters, *position, &fetch.tenant)
-            else {
+            let Ok(started) = self.dataflow.start_evaluation(*plan, parameters, *position, tenant) else {
                 return Some(PastResult::Failed);
             };
             *evaluation = Some(started);

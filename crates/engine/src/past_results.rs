@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use livejoin_cluster::MemoryPressure;
 use livejoin_data::InputId;
-use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest, ReadResponse, Tenant};
+use livejoin_dataflow::{Dataflow, Delta, Limits, PlanId, ReadRequest, ReadResponse, Tenant};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::{HeldRows, LogReader, SnapshotId, SnapshotOutcome};
@@ -23,8 +23,7 @@ use livejoin_sql::{Application, withdraw_routings};
 use livejoin_store::{BaseHandle, BaseVersion, StoreError};
 
 use crate::bases::Bases;
-use crate::fetches::PendingFetch;
-use crate::gateways::Gateways;
+use crate::fetches::FetchId;
 use crate::input_manager::create_source;
 use crate::past_read::{PastRead, ReadKey, Request};
 
@@ -39,13 +38,38 @@ const EXHAUSTED_MEMORY_DIVISOR: usize = 4;
 
 /// The result of a view at a past position.
 pub(crate) enum PastResult {
-    /// Steps of the dataflow are computing it.
-    Pending(Evaluation),
     Rows(Delta),
     /// The view fails at that position, so no client can hold its result.
     Failed,
     /// The log no longer retains the position, or its rows there exceed `StorageConfig::resume_bytes_max`.
     Expired,
+}
+
+/// The tables from which a past result is computed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum PastTables {
+    /// Those that the live view reads.
+    #[default]
+    Current,
+    /// As `Current`, without the routings that were completed after the position.
+    WithoutLaterRoutings,
+    /// As `WithoutLaterRoutings`, with the tables that a later copy has replaced.
+    Replaced,
+}
+
+pub(crate) struct PastRequest {
+    pub fetch: FetchId,
+    pub tenant: Tenant,
+    pub plan: PlanId,
+    pub parameters: Bytes,
+    pub as_of: Version,
+    pub tables: PastTables,
+}
+
+pub(crate) struct PastResponse {
+    pub fetch: FetchId,
+    pub position: u64,
+    pub result: PastResult,
 }
 
 pub(crate) struct PastResults {
@@ -139,15 +163,18 @@ impl PastResults {
         self.earlier_applications.entry((copy_position, position)).or_insert_with(compile_application).clone()
     }
 
-    /// Takes `fetch` until `evaluate_results` returns it with its past result.
-    pub fn add_fetch(&mut self, fetch: PendingFetch, plan: PlanId, application: &Arc<Application>, as_of: Version) {
-        let copy_position =
-            fetch.reads_replaced_tables.then(|| self.find_copy_position(application, plan, as_of.position)).flatten();
+    /// `evaluate_results` returns the response.
+    pub fn add_request(&mut self, request: PastRequest, application: &Arc<Application>) {
+        let PastRequest { fetch, tenant, plan, parameters, as_of, tables } = request;
+        let copy_position = match tables {
+            PastTables::Replaced => self.find_copy_position(application, plan, as_of.position),
+            PastTables::Current | PastTables::WithoutLaterRoutings => None,
+        };
         let application = &self.get_application(application, copy_position);
         // All positions between the completions of two routings share their reads.
         let completions = application.get_schema().routings.iter().map(|routing| routing.complete_position);
         let last_completion = completions.filter(|position| *position <= as_of.position).max().unwrap_or(0);
-        let routing_position = fetch.avoids_later_routings.then_some(last_completion);
+        let routing_position = (tables != PastTables::Current).then_some(last_completion);
         let application = self.select_application(application, copy_position, routing_position);
         let query = application.get_query_by_fingerprint(plan.fingerprint).expect("routings change no fingerprint");
         let key = ReadKey {
@@ -159,7 +186,9 @@ impl PastResults {
         self.enqueue_key(key).push(Request {
             position: as_of.position,
             plan,
+            parameters,
             fetch,
+            tenant,
             evaluation: None,
             has_base_failed: false,
             fallback_count: 0,
@@ -181,10 +210,10 @@ impl PastResults {
         reader: &mut LogReader,
         application: &Arc<Application>,
         bases: Option<&Bases>,
-        gateways: &mut Gateways,
+        is_fetch_pending: impl Fn(FetchId) -> bool,
     ) -> usize {
         self.reads.retain(|snapshot, read| {
-            while read.requests.pop_if(|request| request.fetch.find_view(gateways).is_none()).is_some() {}
+            while read.requests.pop_if(|request| !is_fetch_pending(request.fetch)).is_some() {}
             if read.requests.is_empty() {
                 reader.cancel_snapshot(*snapshot);
             }
@@ -203,7 +232,7 @@ impl PastResults {
         while self.reads.len() < self.read_count_max + blocked_count
             && let Some((key, mut requests)) = self.take_next_requests()
         {
-            requests.retain(|request| request.fetch.find_view(gateways).is_some());
+            requests.retain(|request| is_fetch_pending(request.fetch));
             requests.sort_by_key(|request| Reverse(request.position));
             let Some(oldest) = requests.last() else { continue };
             let version = Version::new(key.timeline, oldest.position);
@@ -447,7 +476,7 @@ impl PastResults {
         }
         let find_last_turn = |read: &PastRead| {
             let request = read.requests.last().filter(|_| self.memory_pressure == MemoryPressure::Normal)?;
-            self.served_tenants.iter().position(|tenant| *tenant == request.fetch.tenant).map(Reverse)
+            self.served_tenants.iter().position(|tenant| *tenant == request.tenant).map(Reverse)
         };
         let runnable_reads = self.reads.iter().filter(|(_, read)| read.is_runnable());
         let running_read = runnable_reads.clone().find(|(_, read)| read.has_operator_state);
@@ -455,10 +484,10 @@ impl PastResults {
         Some(*snapshot)
     }
 
-    /// Does a bounded amount of work on one read, and returns the fetches that have their past result.
-    pub fn evaluate_results(&mut self) -> Vec<PendingFetch> {
+    /// Does a bounded amount of work on one read, and returns the finished results.
+    pub fn evaluate_results(&mut self) -> Vec<PastResponse> {
         if !self.refused_requests.is_empty() {
-            return self.refused_requests.drain(..).map(|request| request.attach_result(PastResult::Expired)).collect();
+            return self.refused_requests.drain(..).map(|request| request.into_response(PastResult::Expired)).collect();
         }
         let Some(snapshot) = self.choose_runnable_read() else { return Vec::new() };
         let read = self.reads.get_mut(&snapshot).expect("the snapshot has a read");
@@ -472,18 +501,21 @@ impl PastResults {
         }
         // An evaluation that takes several polls ends the turn of its read.
         let evaluation_count_max = if read.has_operator_state { 1 } else { EVALUATION_COUNT_MAX };
-        let mut fetches = Vec::new();
-        while fetches.len() < evaluation_count_max
+        let mut responses = Vec::new();
+        let mut last_tenant = None;
+        while responses.len() < evaluation_count_max
             && let Some(position) = read.requests.last().map(|request| request.position)
             && read.advance_rows(position, self.limits.slice_rows_max)
         {
             let Some(result) = read.evaluate_next_request(self.limits.slice_rows_max) else { break };
             read.has_finished_request = true;
-            fetches.push(read.requests.pop().expect("checked above").attach_result(result));
+            let request = read.requests.pop().expect("checked above");
+            last_tenant = Some(request.tenant.clone());
+            responses.push(request.into_response(result));
         }
-        if let Some(fetch) = fetches.last() {
+        if let Some(tenant) = last_tenant {
             self.served_tenants.truncate(READ_COUNT_MAX - 1);
-            self.served_tenants.push_front(fetch.tenant.clone());
+            self.served_tenants.push_front(tenant);
         }
         if read.requests.is_empty() {
             let is_small = read.get_received_bytes() <= self.resume_bytes_max / READ_COUNT_MAX;
@@ -491,7 +523,7 @@ impl PastResults {
             self.read_count_max = READ_COUNT_MAX.min(self.read_count_max + usize::from(is_small && !needs_single_read));
             self.reads.remove(&snapshot);
         }
-        fetches
+        responses
     }
 
     /// Only `expired_position` is known to have expired. Returns its fetches, which may all have been cancelled, and bisects
@@ -501,11 +533,11 @@ impl PastResults {
         key: ReadKey,
         mut requests: Vec<Request>,
         expired_position: u64,
-    ) -> Vec<PendingFetch> {
+    ) -> Vec<PastResponse> {
         let expired = requests.split_off(requests.partition_point(|request| request.position > expired_position));
         let older_half = requests.split_off(requests.len() / 2);
         self.add_retries(&key, [older_half, requests]);
-        expired.into_iter().map(|request| request.attach_result(PastResult::Expired)).collect()
+        expired.into_iter().map(|request| request.into_response(PastResult::Expired)).collect()
     }
 }
 
@@ -589,7 +621,7 @@ mod tests {
 
     /// Runs four reads of `row_count` small rows. Returns how many have a result, and the peak of all their bytes.
     fn run_reads(has_store: bool, memory_pressure: MemoryPressure, row_count: i64) -> (usize, usize) {
-        let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
+        let mut reader = create_reader();
         let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, has_store);
         results.memory_pressure = memory_pressure;
         let application = compile_application("id");
@@ -597,11 +629,10 @@ mod tests {
         let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
         let input = query.get_inputs(plan.partition)[0];
         for timeline in 1..=4 {
-            let fetch = PendingFetch::create_resume(&mut gateways, timeline.into());
-            results.add_fetch(fetch, plan, &application, Version::new(timeline, 5));
+            results.add_request(create_request(timeline.into(), plan, Version::new(timeline, 5)), &application);
         }
-        let (mut fetches, mut peak_bytes) = (Vec::new(), 0);
-        while results.start_reads(&mut reader, &application, None, &mut gateways) > 0 {
+        let (mut responses, mut peak_bytes) = (Vec::new(), 0);
+        while results.start_reads(&mut reader, &application, None, |_| true) > 0 {
             let snapshots = Vec::from_iter(results.reads.keys().copied());
             for (id, &snapshot) in (0..row_count).flat_map(|id| snapshots.iter().map(move |snapshot| (id, snapshot))) {
                 let (key, row) = (encode_key([id.into()]), encode_row([id.into(), i64::from(i32::MAX).into()]));
@@ -614,15 +645,21 @@ mod tests {
                 results.handle_input_ended(snapshot, input, SnapshotOutcome::Complete { last_change_position: 0 });
             }
             while results.has_runnable_read() {
-                fetches.append(&mut results.evaluate_results());
+                responses.append(&mut results.evaluate_results());
             }
         }
-        assert_eq!(fetches.len(), 4);
-        (fetches.iter().filter(|fetch| has_rows(fetch)).count(), peak_bytes)
+        assert_eq!(responses.len(), 4);
+        (responses.iter().filter(|response| has_rows(response)).count(), peak_bytes)
     }
 
-    fn has_rows(fetch: &PendingFetch) -> bool {
-        matches!(fetch.past_result.as_deref(), Some((_, PastResult::Rows(_))))
+    fn has_rows(response: &PastResponse) -> bool {
+        matches!(response.result, PastResult::Rows(_))
+    }
+
+    /// Returns a request with a tenant of its own.
+    fn create_request(id: u64, plan: PlanId, as_of: Version) -> PastRequest {
+        let tenant = id.to_string().into();
+        PastRequest { fetch: FetchId(id), tenant, plan, parameters: Bytes::new(), as_of, tables: PastTables::Current }
     }
 
     #[test]
@@ -649,15 +686,14 @@ mod tests {
         let input = query.get_inputs(plan.partition)[0];
         let (key, row) = (encode_key([1_i64.into()]), encode_row([1_i64.into(), 1_i64.into()]));
         for has_store in [true, false] {
-            let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
+            let mut reader = create_reader();
             let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, has_store);
             let positions = [5, 5, 6, 400, 401, 1000];
             for (request_id, position) in (0..).zip(positions) {
-                let fetch = PendingFetch::create_resume(&mut gateways, request_id);
-                results.add_fetch(fetch, plan, &application, Version::new(1, position));
+                results.add_request(create_request(request_id, plan, Version::new(1, position)), &application);
             }
-            let (mut fetches, mut read_count) = (Vec::new(), 0);
-            while results.start_reads(&mut reader, &application, None, &mut gateways) > 0 {
+            let (mut responses, mut read_count) = (Vec::new(), 0);
+            while results.start_reads(&mut reader, &application, None, |_| true) > 0 {
                 read_count += 1;
                 let (&snapshot, read) = results.reads.first_key_value().unwrap();
                 for position in read.version.position + 1..=read.requests[0].position {
@@ -669,11 +705,11 @@ mod tests {
                 }
                 results.handle_input_ended(snapshot, input, SnapshotOutcome::Complete { last_change_position: 0 });
                 while results.has_runnable_read() {
-                    fetches.append(&mut results.evaluate_results());
+                    responses.append(&mut results.evaluate_results());
                 }
             }
-            assert!(fetches.iter().all(has_rows));
-            assert_eq!(Vec::from_iter(fetches.iter().map(|fetch| fetch.past_result.as_ref().unwrap().0)), positions);
+            assert!(responses.iter().all(has_rows));
+            assert_eq!(Vec::from_iter(responses.iter().map(|response| response.position)), positions);
             assert_eq!(read_count, 5);
         }
     }
@@ -685,9 +721,8 @@ mod tests {
         store: Store,
         live_dataflow: Dataflow,
         reader: LogReader,
-        gateways: Gateways,
         results: PastResults,
-        fetches: Vec<PendingFetch>,
+        responses: Vec<PastResponse>,
     }
 
     impl StoredResumes {
@@ -706,10 +741,9 @@ mod tests {
             let dataflow = Dataflow::new(application.clone(), [0; 16], Limits::default());
             store.start_load(input, &dataflow.get_stored_layout(input));
             store.finish_load(input, BaseVersion { version: Version::new(1, 0), last_change_position: 0, proof: None });
-            let mut gateways = Gateways::new(1);
             let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, true);
             for (request_id, version) in (0..).zip(versions) {
-                results.add_fetch(PendingFetch::create_resume(&mut gateways, request_id), plan, &application, version);
+                results.add_request(create_request(request_id, plan, version), &application);
             }
             Self {
                 application,
@@ -717,15 +751,14 @@ mod tests {
                 store,
                 live_dataflow: dataflow,
                 reader: create_reader(),
-                gateways,
                 results,
-                fetches: Vec::new(),
+                responses: Vec::new(),
             }
         }
 
         /// Starts reads, and gives a base to those from `base_position` on. Returns their snapshots.
         fn start_reads(&mut self, base_position: u64) -> Vec<SnapshotId> {
-            self.results.start_reads(&mut self.reader, &self.application, None, &mut self.gateways);
+            self.results.start_reads(&mut self.reader, &self.application, None, |_| true);
             for read in self.results.reads.values_mut().filter(|read| read.version.position >= base_position) {
                 let bases =
                     [(self.input, self.store.find_base(self.input, read.version, &[], |_| true).unwrap())].into();
@@ -745,7 +778,7 @@ mod tests {
                 let mut requests = Vec::new();
                 // Every read sends its request before the first response arrives.
                 while self.results.has_runnable_read() {
-                    self.fetches.append(&mut self.results.evaluate_results());
+                    self.responses.append(&mut self.results.evaluate_results());
                     requests.extend(self.results.take_read_requests());
                 }
                 for (base, request) in requests {
@@ -778,7 +811,7 @@ mod tests {
             }
             assert_eq!(resumes.evaluate_results(&encode_rows(RESUME_BYTES_MAX)), 1);
         }
-        assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), [true; 4]);
+        assert_eq!(Vec::from_iter(resumes.responses.iter().map(has_rows)), [true; 4]);
     }
 
     /// Resumes at the positions 1 to 64. The log sends too many rows to a read below `base_position`, or of more than
@@ -797,8 +830,8 @@ mod tests {
             }
             resumes.evaluate_results(&[]);
         }
-        assert_eq!(resumes.fetches.len(), 64);
-        (resumes.fetches.iter().filter(|fetch| has_rows(fetch)).count(), read_count)
+        assert_eq!(resumes.responses.len(), 64);
+        (resumes.responses.iter().filter(|response| has_rows(response)).count(), read_count)
     }
 
     #[test]
@@ -809,7 +842,7 @@ mod tests {
         let snapshot = resumes.start_reads(0)[0];
         resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
         resumes.evaluate_results(&encode_rows(4 * RESUME_BYTES_MAX));
-        assert!(has_rows(&resumes.fetches[0]), "N682: a resume at the memory budget is reset");
+        assert!(has_rows(&resumes.responses[0]), "N682: a resume at the memory budget is reset");
     }
 
     #[test]
@@ -823,7 +856,7 @@ mod tests {
                 }
                 resumes.evaluate_results(&encode_rows(size_bytes));
             }
-            assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), expected, "{pressure:?}");
+            assert_eq!(Vec::from_iter(resumes.responses.iter().map(has_rows)), expected, "{pressure:?}");
         }
     }
 
@@ -865,20 +898,20 @@ mod tests {
             resumes.results.handle_input_ended(snapshots[0], resumes.input, SnapshotOutcome::CaughtUp);
             resumes.evaluate_results(&[]);
         }
-        assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), [true; 4]);
+        assert_eq!(Vec::from_iter(resumes.responses.iter().map(has_rows)), [true; 4]);
     }
 
     /// Returns whether a resume at `version` is answered within two polls, beside 100 earlier ones of another tenant.
     fn is_answered_beside_busy_tenant(version: Version) -> bool {
         let mut resumes = StoredResumes::new([Version::new(1, 5); 100].into_iter().chain([version]));
         for request in resumes.results.waiting.values_mut().flatten().take(100) {
-            request.fetch.tenant = "busy".to_owned().into();
+            request.tenant = "busy".to_owned().into();
         }
         for snapshot in resumes.start_reads(u64::MAX) {
             let outcome = SnapshotOutcome::Complete { last_change_position: 0 };
             resumes.results.handle_input_ended(snapshot, resumes.input, outcome);
         }
-        (0..2).flat_map(|_| resumes.results.evaluate_results()).any(|fetch| fetch.request.request_id == 100)
+        (0..2).flat_map(|_| resumes.results.evaluate_results()).any(|response| response.fetch.0 == 100)
     }
 
     #[test]
@@ -889,7 +922,7 @@ mod tests {
             resumes.results.handle_input_ended(snapshot, resumes.input, outcome);
         }
         resumes.evaluate_results(&[]);
-        let read_indexes = Vec::from_iter(resumes.fetches.iter().map(|fetch| fetch.request.request_id / 100));
+        let read_indexes = Vec::from_iter(resumes.responses.iter().map(|response| response.fetch.0 / 100));
         assert_eq!(read_indexes, [[0; 100], [1; 100]].concat());
     }
 
@@ -921,7 +954,7 @@ mod tests {
         resumes.results.resume_bytes_max = usize::MAX;
         resumes.results.limits.slice_rows_max = 4;
         for (key, requests) in &mut resumes.results.waiting {
-            requests.iter_mut().for_each(|request| request.fetch.tenant = key.timeline.to_string().into());
+            requests.iter_mut().for_each(|request| request.tenant = key.timeline.to_string().into());
         }
         for snapshot in resumes.start_reads(u64::MAX) {
             let rows = encode_rows(10_000).into();
@@ -931,14 +964,11 @@ mod tests {
         }
         let mut peak_count = 0;
         while resumes.results.has_runnable_read() {
-            resumes.fetches.append(&mut resumes.results.evaluate_results());
+            resumes.responses.append(&mut resumes.results.evaluate_results());
             peak_count = peak_count.max(resumes.results.reads.values().filter(|read| read.has_operator_state).count());
         }
         assert_eq!(peak_count, 1);
-        assert_eq!(
-            Vec::from_iter(resumes.fetches.iter().map(|fetch| fetch.request.request_id / 3)),
-            [0, 1, 0, 1, 0, 1]
-        );
+        assert_eq!(Vec::from_iter(resumes.responses.iter().map(|response| response.fetch.0 / 3)), [0, 1, 0, 1, 0, 1]);
     }
 
     #[test]
@@ -986,18 +1016,17 @@ mod tests {
 
     #[test]
     fn evaluate_a_query_that_was_deployed_during_a_read_of_its_inputs() {
-        let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
+        let mut reader = create_reader();
         let mut results = PastResults::new(LogId([0; 16]), Limits::default(), usize::MAX, false);
         let applications = ["id", "rank"].map(compile_application);
         for (request_id, application) in (0..).zip(&applications) {
             results.handle_deploy();
             let query = &application.list_queries()[0];
             let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
-            let fetch = PendingFetch::create_resume(&mut gateways, request_id);
-            results.add_fetch(fetch, plan, application, Version::new(1, 5));
-            results.start_reads(&mut reader, application, None, &mut gateways);
+            results.add_request(create_request(request_id, plan, Version::new(1, 5)), application);
+            results.start_reads(&mut reader, application, None, |_| true);
         }
-        let mut fetches = Vec::new();
+        let mut responses = Vec::new();
         while let Some((&snapshot, read)) = results.reads.first_key_value() {
             results.handle_input_ended(
                 snapshot,
@@ -1005,10 +1034,10 @@ mod tests {
                 SnapshotOutcome::Complete { last_change_position: 0 },
             );
             while results.has_runnable_read() {
-                fetches.append(&mut results.evaluate_results());
+                responses.append(&mut results.evaluate_results());
             }
-            results.start_reads(&mut reader, &applications[1], None, &mut gateways);
+            results.start_reads(&mut reader, &applications[1], None, |_| true);
         }
-        assert_eq!(Vec::from_iter(fetches.iter().map(has_rows)), [true, true]);
+        assert_eq!(Vec::from_iter(responses.iter().map(has_rows)), [true, true]);
     }
 }

@@ -373,7 +373,7 @@ impl Replica {
         let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
         let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
-            ViewEvent::Hydrated { .. } => {}
+            ViewEvent::Hydrated { .. } => views.record_hydration(id),
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Skipped { previous, version } => {
                 metrics.skips.inc();

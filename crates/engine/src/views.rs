@@ -17,6 +17,7 @@ struct View {
     fingerprint: u64,
     /// The partition whose streams it reads, if any.
     partition: Option<PartitionId>,
+    is_hydrated: bool,
     /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
@@ -71,6 +72,8 @@ pub(crate) struct Views {
     pub queries: FxHashMap<u64, QueryState>,
     /// The number of views that read a stream of each partition.
     pub partition_view_counts: FxHashMap<PartitionId, usize>,
+    /// The views that have got their first result since `drain_hydration_events`.
+    hydration_events: Vec<ViewId>,
 }
 
 impl Views {
@@ -132,11 +135,29 @@ impl Views {
         let create_view = || View {
             fingerprint: plan.fingerprint,
             partition,
+            is_hydrated: false,
             subscribers: SmallVec::new(),
             past_checksum: None,
             partial_change: None,
         };
         self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
+    }
+
+    pub fn record_hydration(&mut self, id: ViewId) {
+        get_view(&mut self.views, id).is_hydrated = true;
+        self.hydration_events.push(id);
+    }
+
+    pub fn is_view_hydrated(&self, id: ViewId) -> bool {
+        self.views[id.0 as usize].as_ref().is_some_and(|view| view.is_hydrated)
+    }
+
+    pub fn has_hydration_events(&self) -> bool {
+        !self.hydration_events.is_empty()
+    }
+
+    pub fn drain_hydration_events(&mut self) -> impl Iterator<Item = ViewId> {
+        self.hydration_events.drain(..)
     }
 
     pub fn set_receives_deltas(&mut self, id: ViewId, subscriber: Subscriber, receives_deltas: bool) {
@@ -229,8 +250,8 @@ fn get_view(views: &mut [Option<View>], id: ViewId) -> &mut View {
 
 /// Closes a view on one link, which also cancels its unanswered fetches.
 pub(crate) fn end_subscription(gateways: &mut Gateways, subscriber: Subscriber, cause: EndCause) {
+    gateways.close_view(subscriber);
     if let Some(link) = gateways.links.get_mut(&subscriber.link) {
-        link.views.remove(&subscriber.view);
         link.add_event(ViewEvent::Ended { view: subscriber.view, cause });
     }
 }

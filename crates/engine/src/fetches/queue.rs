@@ -1,4 +1,6 @@
-//! The order in which an engine starts fetches.
+//! The order in which an engine runs the fetches that wait for nothing else.
+//!
+//! A fetch that has started and is woken does not wait behind the new ones.
 //!
 //! When an engine takes over the views of another, most belong to partitions that have not changed since their resume
 //! points. Their clients miss nothing yet, so they wait for the others, and move up with their partition's next change.
@@ -9,13 +11,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Instant;
 
 use livejoin_data::PartitionId;
-use livejoin_dataflow::FairQueue;
+use livejoin_dataflow::{FairQueue, Tenant};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
-use crate::fetches::PendingFetch;
+use super::state::{FetchId, PendingFetch};
 
 /// The fetches of one turn. A typical connection has fewer, and is answered only once all of them are.
 const TURN_FETCH_COUNT_MAX: usize = 16;
@@ -24,7 +27,7 @@ const TURN_FETCH_COUNT_MAX: usize = 16;
 const OVERTAKING_COUNT_MAX: usize = 4 * TURN_FETCH_COUNT_MAX;
 
 /// This many waiting fetches mean a takeover or a reconnect of many tabs, to which background work yields.
-pub(crate) const FETCH_BACKLOG_COUNT_MIN: usize = 512;
+pub(super) const FETCH_BACKLOG_COUNT_MIN: usize = 512;
 
 /// First results get one in this many turns of a takeover.
 const FIRST_RESULT_TURN_PERIOD: u64 = 4;
@@ -33,14 +36,17 @@ const FIRST_RESULT_TURN_PERIOD: u64 = 4;
 const UNCHANGED_TURN_PERIOD: u64 = 8;
 
 #[derive(Default)]
-pub(crate) struct FetchQueue {
-    ordinary_fetches: FairQueue<PendingFetch>,
+pub(super) struct FetchQueue {
+    /// The woken fetches that are in progress, and those that started too long ago for that.
+    in_progress_fetches: Vec<FetchId>,
+    overdue_fetches: FairQueue<FetchId>,
+    ordinary_fetches: FairQueue<FetchId>,
     /// The first results that arrived during a takeover.
-    deferred_first_results: FairQueue<PendingFetch>,
+    deferred_first_results: FairQueue<FetchId>,
     /// The resumes of a takeover, except for `unchanged_resumes`.
-    changed_resumes: FairQueue<PendingFetch>,
+    changed_resumes: FairQueue<FetchId>,
     /// The resumes of a takeover in partitions without a later change. No list is empty.
-    unchanged_resumes: BTreeMap<PartitionId, Vec<PendingFetch>>,
+    unchanged_resumes: BTreeMap<PartitionId, Vec<(Tenant, FetchId)>>,
     unchanged_count: usize,
     last_started_partition: Option<PartitionId>,
     last_changes: FxHashMap<PartitionId, Version>,
@@ -50,7 +56,8 @@ pub(crate) struct FetchQueue {
 }
 
 impl FetchQueue {
-    pub fn get_length(&self) -> usize {
+    /// Returns the number of fetches that have not started.
+    pub fn get_new_count(&self) -> usize {
         self.ordinary_fetches.get_length() + self.deferred_first_results.get_length() + self.get_takeover_count()
     }
 
@@ -58,38 +65,49 @@ impl FetchQueue {
         self.changed_resumes.get_length() + self.unchanged_count
     }
 
-    pub fn iter_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
-        let resumes = self.changed_resumes.iter_items().chain(self.unchanged_resumes.values().flatten());
-        self.ordinary_fetches.iter_items().chain(self.deferred_first_results.iter_items()).chain(resumes)
+    pub fn has_started_fetches(&self) -> bool {
+        !self.in_progress_fetches.is_empty() || !self.overdue_fetches.is_empty()
     }
 
     #[inline]
     pub fn handle_change(&mut self, partition: PartitionId, version: Version) {
         self.last_changes.insert(partition, version);
-        for fetch in self.unchanged_resumes.remove(&partition).into_iter().flatten() {
+        for (tenant, id) in self.unchanged_resumes.remove(&partition).into_iter().flatten() {
             self.unchanged_count -= 1;
-            self.changed_resumes.push_back(fetch.tenant.clone(), fetch);
+            self.changed_resumes.push_back(tenant, id);
         }
     }
 
-    pub fn push_fetch(&mut self, fetch: PendingFetch) {
+    pub fn push_fetch(&mut self, fetch: &PendingFetch, now: Instant) {
         let resume_version = fetch.request.resume.map(|(_, version)| version);
-        match fetch.partition.filter(|_| fetch.is_takeover) {
+        match fetch.takeover_partition {
+            _ if fetch.is_in_progress(now) => self.in_progress_fetches.push(fetch.id),
+            _ if fetch.started_at.is_some() => self.overdue_fetches.push_back(fetch.tenant.clone(), fetch.id),
             Some(partition) if self.last_changes.get(&partition).copied() <= resume_version => {
                 self.unchanged_count += 1;
-                self.unchanged_resumes.entry(partition).or_default().push(fetch);
+                self.unchanged_resumes.entry(partition).or_default().push((fetch.tenant.clone(), fetch.id));
             }
-            Some(_) => self.changed_resumes.push_back(fetch.tenant.clone(), fetch),
+            Some(_) => self.changed_resumes.push_back(fetch.tenant.clone(), fetch.id),
             None if resume_version.is_none() && self.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN => {
-                self.deferred_first_results.push_back(fetch.tenant.clone(), fetch);
+                self.deferred_first_results.push_back(fetch.tenant.clone(), fetch.id);
             }
-            None => self.ordinary_fetches.push_back(fetch.tenant.clone(), fetch),
+            None => self.ordinary_fetches.push_back(fetch.tenant.clone(), fetch.id),
         }
     }
 
-    /// Returns a few fetches of one tenant or partition, or none if the queue is empty.
-    pub fn pop_fetches(&mut self) -> Vec<PendingFetch> {
-        let has_takeover = self.get_length() > self.ordinary_fetches.get_length();
+    /// Returns the woken fetches that are in progress, and about `overdue_count_max` of the other woken ones.
+    pub fn pop_started_fetches(&mut self, overdue_count_max: usize) -> Vec<FetchId> {
+        let mut fetches = std::mem::take(&mut self.in_progress_fetches);
+        let count_max = fetches.len() + overdue_count_max;
+        while fetches.len() < count_max && !self.overdue_fetches.is_empty() {
+            fetches.append(&mut pop_turn(&mut self.overdue_fetches));
+        }
+        fetches
+    }
+
+    /// Returns a few fetches of one tenant or partition that have not started, if any.
+    pub fn pop_new_fetches(&mut self) -> Vec<FetchId> {
+        let has_takeover = self.get_new_count() > self.ordinary_fetches.get_length();
         if !self.ordinary_fetches.is_empty() && (self.overtaking_count < OVERTAKING_COUNT_MAX || !has_takeover) {
             let fetches = pop_turn(&mut self.ordinary_fetches);
             self.overtaking_count += fetches.len();
@@ -107,13 +125,14 @@ impl FetchQueue {
         fetches.unwrap_or_else(|| pop_turn(&mut self.changed_resumes))
     }
 
-    fn pop_unchanged_resumes(&mut self) -> Option<Vec<PendingFetch>> {
+    fn pop_unchanged_resumes(&mut self) -> Option<Vec<FetchId>> {
         let start = self.last_started_partition.map_or(Bound::Unbounded, Bound::Excluded);
         let next_entry = self.unchanged_resumes.range((start, Bound::Unbounded)).next();
         let partition = *next_entry.or(self.unchanged_resumes.first_key_value())?.0;
         self.last_started_partition = Some(partition);
         let waiting_fetches = self.unchanged_resumes.get_mut(&partition).expect("found above");
-        let fetches: Vec<_> = waiting_fetches.drain(..waiting_fetches.len().min(2 * TURN_FETCH_COUNT_MAX)).collect();
+        let count = waiting_fetches.len().min(2 * TURN_FETCH_COUNT_MAX);
+        let fetches: Vec<_> = waiting_fetches.drain(..count).map(|(_, id)| id).collect();
         if waiting_fetches.is_empty() {
             self.unchanged_resumes.remove(&partition);
         }
@@ -123,7 +142,7 @@ impl FetchQueue {
 }
 
 /// Returns a few fetches of the tenant whose turn it is.
-pub(crate) fn pop_turn(queue: &mut FairQueue<PendingFetch>) -> Vec<PendingFetch> {
+fn pop_turn(queue: &mut FairQueue<FetchId>) -> Vec<FetchId> {
     let Some(turn) = queue.start_turn() else { return Vec::new() };
     let fetches: Vec<_> = std::iter::from_fn(|| queue.pop_item(&turn)).take(TURN_FETCH_COUNT_MAX).collect();
     queue.finish_turn(turn, fetches.len());
@@ -133,35 +152,32 @@ pub(crate) fn pop_turn(queue: &mut FairQueue<PendingFetch>) -> Vec<PendingFetch>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::gateways::Gateways;
 
     #[test]
     fn start_other_fetches_ahead_of_a_takeover_without_starving_it() {
-        let (mut queue, mut gateways) = (FetchQueue::default(), Gateways::new(1));
+        let mut queue = FetchQueue::default();
         queue.handle_change(PartitionId(0), Version::new(1, 1));
         for request_id in 0..2000 {
-            let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
-            fetch.partition = Some(PartitionId(0));
-            fetch.is_takeover = request_id < 1000;
-            queue.push_fetch(fetch);
+            let mut fetch = PendingFetch::create_resume(request_id);
+            fetch.takeover_partition = (request_id < 1000).then_some(PartitionId(0));
+            queue.push_fetch(&fetch, fetch.received_at);
         }
-        let fetches = (0..3 * (OVERTAKING_COUNT_MAX + 1)).flat_map(|_| queue.pop_fetches());
-        assert_eq!(fetches.filter(|fetch| fetch.is_takeover).count(), 3);
+        let fetches = (0..3 * (OVERTAKING_COUNT_MAX + 1)).flat_map(|_| queue.pop_new_fetches());
+        assert_eq!(fetches.filter(|id| id.0 < 1000).count(), 3);
     }
 
     #[test]
     fn give_first_results_a_share_of_the_turns_of_a_takeover() {
-        let (mut queue, mut gateways) = (FetchQueue::default(), Gateways::new(1));
+        let mut queue = FetchQueue::default();
         queue.handle_change(PartitionId(0), Version::new(1, 1));
         for request_id in 0..2000 {
-            let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
-            fetch.partition = Some(PartitionId(0));
-            fetch.is_takeover = request_id < 1000;
+            let mut fetch = PendingFetch::create_resume(request_id);
+            fetch.takeover_partition = (request_id < 1000).then_some(PartitionId(0));
             fetch.request.resume.take_if(|_| request_id >= 1000);
-            queue.push_fetch(fetch);
+            queue.push_fetch(&fetch, fetch.received_at);
         }
-        let fetches = Vec::from_iter((0..2000).flat_map(|_| queue.pop_fetches()));
-        assert_eq!(fetches[..100].iter().filter(|fetch| !fetch.is_takeover).count(), 25);
-        assert_eq!((fetches.len(), queue.get_length()), (2000, 0));
+        let fetches = Vec::from_iter((0..2000).flat_map(|_| queue.pop_new_fetches()));
+        assert_eq!(fetches[..100].iter().filter(|id| id.0 >= 1000).count(), 25);
+        assert_eq!((fetches.len(), queue.get_new_count()), (2000, 0));
     }
 }

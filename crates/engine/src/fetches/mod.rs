@@ -1,0 +1,289 @@
+//! Answers fetches with a whole result, the exact difference from a resume point, or a reset.
+//!
+//! `FetchTable` owns the fetches and their states, and an `Attempt` advances one of them. This module wakes fetches and
+//! gives them their turns. No timer retries a fetch, so whatever ends a `Blocker` must reach `Fetches::apply_events`.
+//!
+//! Only a bounded number of fetches is in progress, so that a takeover or a reconnect storm finishes its views one after
+//! the other, and leaves short queues for the updates and reads of live views.
+//!
+//! Large results are answered one at a time, with the same bytes for each waiting tenant. Each is encoded one slice per
+//! poll while its instance is paused. The others wait for the send window of their link, where the tenants also get the
+//! same bytes.
+
+mod answer;
+mod attempt;
+mod confirmation;
+mod queue;
+mod resume;
+mod state;
+mod table;
+
+use std::time::Instant;
+
+use livejoin_cluster::{Environment, LinkId, MemoryPressure};
+use livejoin_data::PartitionId;
+use livejoin_progress::{Frontiers, Version};
+use livejoin_protocol::view::Fetch;
+use livejoin_reader::LogReader;
+
+use self::answer::send_answer;
+use self::attempt::{Attempt, Turn};
+use self::confirmation::HeadConfirmation;
+use self::queue::{FETCH_BACKLOG_COUNT_MIN, FetchQueue};
+pub(crate) use self::state::FetchId;
+use self::state::{Blocker, PendingFetch};
+use self::table::{FetchTable, Waiter};
+use crate::gateways::{Gateways, Subscriber};
+use crate::memory::MEMORY_WAIT_TIMEOUT;
+use crate::metrics::EngineMetrics;
+use crate::replica::{Replica, STEP_ROW_COUNT};
+
+/// The fetches that one poll takes from each queue, besides those in progress.
+const ATTEMPT_COUNT_MAX: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Fetches {
+    table: FetchTable,
+    confirmation: HeadConfirmation,
+}
+
+/// The parts of the engine that answering a fetch uses.
+pub(crate) struct FetchContext<'a> {
+    pub environment: &'a mut dyn Environment,
+    pub reader: &'a mut LogReader,
+    pub replica: &'a mut Replica,
+    pub gateways: &'a mut Gateways,
+    pub metrics: &'a EngineMetrics,
+    pub memory_pressure: MemoryPressure,
+}
+
+impl Fetches {
+    pub fn add_fetch(
+        &mut self,
+        gateways: &mut Gateways,
+        replica: Option<&mut Replica>,
+        link: LinkId,
+        request: Fetch,
+        now: Instant,
+    ) {
+        let id = gateways.register_fetch(Subscriber { link, view: request.view }, request.request_id);
+        let mut fetch = PendingFetch::new(id, link, request, now);
+        if let Some(replica) = replica.filter(|_| fetch.request.resume.is_some()) {
+            let partition = replica.views.find_partition(&fetch.request);
+            fetch.takeover_partition = partition.filter(|partition| replica.register_resume(*partition, now));
+        }
+        self.table.insert_fetch(fetch);
+    }
+
+    pub fn get_waiting_count(&self) -> usize {
+        self.table.get_count()
+    }
+
+    /// Returns whether so many fetches wait that background work should yield.
+    pub fn has_backlog(&self) -> bool {
+        self.table.get_count() >= FETCH_BACKLOG_COUNT_MIN
+    }
+
+    /// Returns whether many resumes of a takeover have yet to start.
+    pub fn has_takeover_backlog(&self) -> bool {
+        self.table.get_queue().get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN
+    }
+
+    /// Yields the fetches that may need an input that is not loaded, starting with those that wait for one.
+    pub fn iter_blocked_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
+        self.table.iter_blocked_fetches()
+    }
+
+    #[inline]
+    pub fn handle_change(&mut self, partition: PartitionId, version: Version) {
+        self.table.handle_change(partition, version);
+    }
+
+    pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version, may_precede_gap: bool, now: Instant) {
+        if self.confirmation.record_head(request_id, head, may_precede_gap) {
+            self.table.wake_waiters_above(Blocker::LogFrontier, head, now);
+        }
+    }
+
+    /// Must follow an event that can end a fetch whatever it waits for: a deploy, or reaching the memory budget.
+    pub fn wake_blocked_fetches(&mut self, now: Instant) {
+        self.table.wake_all_waiters(now);
+    }
+
+    /// Advances a bounded number of fetches. Returns whether that may have left work that `get_deadline` does not see.
+    pub fn poll(&mut self, context: &mut FetchContext<'_>) -> bool {
+        let now = context.environment.get_time();
+        self.apply_events(context);
+        for response in context.replica.past_results.evaluate_results() {
+            self.table.wake_reading_fetch(response, now);
+        }
+        let mut attempt_count = self.serve_encoder(context);
+        attempt_count += self.serve_send_windows(context);
+        attempt_count += self.serve_evaluation_slots(context);
+        attempt_count += self.serve_queue(context);
+        let FetchContext { reader, replica, metrics, .. } = context;
+        let is_pending = |id| self.table.has_fetch(id);
+        let read_count =
+            replica.past_results.start_reads(reader, &replica.application, replica.bases.as_ref(), is_pending);
+        metrics.log_reads.inc_by(read_count as u64);
+        // An attempt may have given the dataflow work. A read that needs nothing from the log is runnable once the reader's
+        // events have been applied.
+        attempt_count > 0 || read_count > 0 || replica.past_results.has_runnable_read()
+    }
+
+    /// Returns when to poll again. Must be the last step of the engine's poll, since any other step can end a blocker.
+    pub fn get_deadline(&mut self, context: &FetchContext<'_>) -> Option<Instant> {
+        let FetchContext { environment, replica, gateways, .. } = context;
+        let now = environment.get_time();
+        if self.table.get_count() == 0 {
+            return None;
+        }
+        let has_event = gateways.has_cancelled_fetches()
+            || replica.inputs.has_changed_inputs()
+            || replica.views.has_hydration_events()
+            || self.table.find_evaluated_fetch().is_some()
+            || self.iter_unblocked_fetches(context).next().is_some();
+        let has_turn = self.table.get_queue().has_started_fetches()
+            || self.table.has_large_results()
+            || self.table.iter_window_links().any(|link| !gateways.is_window_full(link));
+        if has_event || has_turn {
+            return Some(now);
+        }
+        let memory_waiter = self.table.iter_waiters(Blocker::Memory { has_timeout: true }).next();
+        let memory_deadline = memory_waiter.map(|it| self.table.get_fetch(it.fetch).received_at + MEMORY_WAIT_TIMEOUT);
+        let start_time = (self.table.get_queue().get_new_count() > 0).then(|| self.table.get_free_slot_time(now));
+        [memory_deadline, start_time, self.confirmation.get_next_request_time(&self.table)].into_iter().flatten().min()
+    }
+
+    /// Removes the cancelled fetches, and queues those whose wait is over.
+    fn apply_events(&mut self, context: &mut FetchContext<'_>) {
+        let now = context.environment.get_time();
+        for id in context.gateways.take_cancelled_fetches() {
+            self.table.remove_fetch(id);
+        }
+        for input in context.replica.inputs.take_changed_inputs() {
+            self.table.wake_waiters(Blocker::InputLoad(input), now);
+        }
+        for view in context.replica.views.drain_hydration_events() {
+            self.table.wake_waiters(Blocker::Hydration(view), now);
+        }
+        self.table.wake_evaluated_fetches(now);
+        self.table.wake_fetches(self.iter_unblocked_fetches(context).collect(), now);
+        if self.confirmation.get_next_request_time(&self.table).is_some_and(|time| time <= now) {
+            context.reader.await_next_record(context.environment);
+            self.confirmation.record_request(context.reader.confirm_head(context.environment), now);
+        }
+    }
+
+    fn iter_unblocked_fetches(&self, context: &FetchContext<'_>) -> impl Iterator<Item = FetchId> {
+        self.table
+            .iter_unblocked_fetches(|waiter| is_threshold_reached(context, waiter, self.table.get_fetch(waiter.fetch)))
+    }
+
+    fn advance_fetch(&mut self, context: &mut FetchContext<'_>, id: FetchId, turn: Turn) {
+        Attempt::new(&mut self.table, &self.confirmation, context, id, turn).advance_fetch();
+    }
+
+    /// Encodes one slice of a large result, or starts the next one. Like each `serve_*`, returns the number of attempts.
+    fn serve_encoder(&mut self, context: &mut FetchContext<'_>) -> usize {
+        context.replica.dataflow.set_paused_view(None);
+        if let Some((id, mut sliced_answer)) = self.table.run_encoding_fetch() {
+            if let Some(answer) = sliced_answer.encode_slice(context) {
+                send_answer(context, self.table.get_fetch(id), answer);
+                self.table.remove_fetch(id);
+            } else {
+                context.replica.dataflow.set_paused_view(Some(sliced_answer.view));
+                self.table.become_encoding(id, sliced_answer);
+            }
+        } else if let Some(id) = self.table.run_next_large_result() {
+            self.advance_fetch(context, id, Turn::Encoder);
+            return 1;
+        }
+        0
+    }
+
+    /// Serves the links whose window has room, in rounds of one fetch per link.
+    fn serve_send_windows(&mut self, context: &mut FetchContext<'_>) -> usize {
+        let mut attempt_count = 0;
+        while attempt_count < ATTEMPT_COUNT_MAX {
+            let links =
+                Vec::from_iter(self.table.iter_window_links().filter(|it| !context.gateways.is_window_full(*it)));
+            if links.is_empty() {
+                break;
+            }
+            attempt_count += links.len();
+            for link in links {
+                if let Some(id) = self.table.run_next_in_window(link) {
+                    self.advance_fetch(context, id, Turn::SendWindow);
+                }
+            }
+        }
+        attempt_count
+    }
+
+    fn serve_evaluation_slots(&mut self, context: &mut FetchContext<'_>) -> usize {
+        let mut attempt_count = 0;
+        while attempt_count < ATTEMPT_COUNT_MAX
+            && let Some(id) = self.table.run_next_evaluation(context.memory_pressure)
+        {
+            self.advance_fetch(context, id, Turn::Admission);
+            attempt_count += 1;
+        }
+        attempt_count
+    }
+
+    /// Continues the woken fetches and starts new ones. Then runs one step, which completes most small views.
+    fn serve_queue(&mut self, context: &mut FetchContext<'_>) -> usize {
+        let attempt_count = self.continue_fetches(context) + self.start_fetches(context);
+        if attempt_count > 0 {
+            context.replica.step(context.reader, context.gateways, STEP_ROW_COUNT);
+            self.apply_events(context);
+            self.continue_fetches(context);
+        }
+        attempt_count
+    }
+
+    fn continue_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
+        let ids = self.table.run_queued_fetches(|queue| queue.pop_started_fetches(ATTEMPT_COUNT_MAX));
+        ids.iter().for_each(|id| self.advance_fetch(context, *id, Turn::Admission));
+        ids.len()
+    }
+
+    fn start_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
+        if self.table.get_queue().get_new_count() == 0 {
+            return 0;
+        }
+        let start_count_max = self.table.count_free_slots(context.environment.get_time()).min(ATTEMPT_COUNT_MAX);
+        let mut start_count = 0;
+        while start_count < start_count_max && self.table.get_queue().get_new_count() > 0 {
+            for id in self.table.run_queued_fetches(FetchQueue::pop_new_fetches) {
+                let attempt = Attempt::new(&mut self.table, &self.confirmation, context, id, Turn::Admission);
+                start_count += usize::from(attempt.can_start());
+                attempt.advance_fetch();
+            }
+        }
+        start_count
+    }
+}
+
+fn is_threshold_reached(context: &FetchContext<'_>, waiter: &Waiter, fetch: &PendingFetch) -> bool {
+    let FetchContext { environment, reader, replica, gateways, memory_pressure, .. } = context;
+    match waiter.blocker {
+        Blocker::LogFrontier => reader.get_committed_frontier().is_version_complete(waiter.version),
+        Blocker::Memory { has_timeout } => {
+            *memory_pressure != MemoryPressure::Exhausted
+                || has_timeout && fetch.received_at + MEMORY_WAIT_TIMEOUT <= environment.get_time()
+        }
+        Blocker::Store => replica.can_load(),
+        Blocker::InputFrontier(input) => {
+            !reader.is_input_loaded(input)
+                || replica.backlog.get_applied_frontiers(reader).get_frontier(input).is_version_complete(waiter.version)
+        }
+        Blocker::LaneFrontier(..) => {
+            let view = gateways.find_fetch_view(fetch.subscriber, fetch.id).and_then(|link_view| link_view.view);
+            view.is_none_or(|view| replica.get_view_version(reader, view) >= Some(waiter.version))
+        }
+        Blocker::LinkBacklog { link, is_result_large } => gateways.has_room(*environment, link, is_result_large),
+        Blocker::InputLoad(_) | Blocker::Hydration(_) => unreachable!("{:?} ends with an event", waiter.blocker),
+    }
+}
