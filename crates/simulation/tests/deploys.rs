@@ -423,6 +423,8 @@ fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() 
     simulation
         .run_until_satisfied(|_| (metrics.log_resumes.get() < previous_count + 2).then(|| "no second read".into()));
     commit_operations(&mut simulation, [-20_000, -20_001].map(|id| Operation::create_delete(Table::Issues, id)).into());
+    // The random transaction of `verify_convergence` may change the result again, so the answer must precede it.
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
     simulation.verify_convergence();
     assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
 }
