@@ -3,6 +3,7 @@
 //! This crate has no I/O. `livejoin-runtime` implements [`Environment`] with sockets and clocks, and the simulation
 //! implements it without them.
 
+mod link_health;
 mod loaded_partitions;
 mod metrics;
 mod node;
@@ -10,6 +11,7 @@ mod placement;
 mod pressure;
 mod role;
 
+pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY, ROUND_TRIP_TIME_MAX};
 pub use loaded_partitions::LoadedPartitions;
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, Keepalive, LinkId, Member, MemberState, Node};

@@ -533,7 +533,7 @@ impl Node for LogServer {
             Message::Replication(message) => {
                 if let Some(sender) = self.replica.peers.find_requester(link) {
                     self.handle_peer_request(environment, link, sender, message);
-                } else if let Some(sender) = self.replica.peers.note_response(link) {
+                } else if let Some(sender) = self.replica.peers.note_response(link, environment.get_time()) {
                     self.handle_peer_response(link, sender, message);
                 } else {
                     self.replica.reject_link(link, "it did not start with Hello");

@@ -2,18 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind, LinkStatus, RECONNECT_DELAY};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::WriterStatus;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
 
-const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
-/// Replaces `SILENCE_TIMEOUT` until the first message on an accepted link, which takes five round trips.
-const FIRST_MESSAGE_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(5);
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
-/// `LogReader::prefer_throughput`, the timeout grows by one part in this many of the time for which the server has been loading.
+/// `LogReader::prefer_throughput`, the silence timeout grows by one part in this many of the time for which the server has been loading.
 const LOAD_DURATION_DIVISOR: u32 = 10;
 /// A server that has not reached a record this long after another server reported it is behind.
 const LAG_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
@@ -26,31 +23,6 @@ const THROUGHPUT_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// After an election the leader is healthy first. The followers report that with their next heartbeats.
 const FOLLOWER_REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy)]
-struct Link {
-    id: LinkId,
-    heard_at: Instant,
-    has_received_message: bool,
-    /// As `Environment::is_link_accepted`.
-    is_accepted: bool,
-}
-
-impl Link {
-    fn new(id: LinkId, opened_at: Instant) -> Self {
-        Self { id, heard_at: opened_at, has_received_message: false, is_accepted: false }
-    }
-
-    fn record_message(&mut self, now: Instant) {
-        (self.heard_at, self.has_received_message) = (now, true);
-    }
-
-    fn get_silence_deadline(&self) -> Instant {
-        let is_in_handshake = self.is_accepted && !self.has_received_message;
-        self.heard_at + if is_in_handshake { FIRST_MESSAGE_TIMEOUT } else { SILENCE_TIMEOUT }
-    }
-}
 
 #[derive(Clone, Copy)]
 struct Report {
@@ -65,12 +37,12 @@ struct Report {
 struct Server {
     address: Address,
     /// Carries records and parts.
-    live_link: Option<Link>,
+    live_link: Option<LinkHealth>,
     /// Carries snapshots, so that parts never queue behind them. Open only while loads are in flight.
-    load_link: Option<Link>,
+    load_link: Option<LinkHealth>,
     /// When `load_link` was opened.
     load_started_at: Option<Instant>,
-    /// Added to `SILENCE_TIMEOUT`.
+    /// Added to the timeouts of both links.
     silence_extension: Duration,
     /// What the server has reported on its current links.
     identity: Option<LogIdentity>,
@@ -83,7 +55,7 @@ struct Server {
     /// Until when a long message, and the reports that are queued behind it, excuse `lag`.
     lag_excused_until: Option<Instant>,
     reconnect_at: Option<Instant>,
-    /// Whether `live_link` has been open for `SILENCE_TIMEOUT` without any message.
+    /// Whether `live_link` is overdue without any message.
     is_handshake_overdue: bool,
     is_healthy: bool,
     /// Renewed while the server is silent, or behind by more than the lag timeout.
@@ -143,12 +115,12 @@ impl Servers {
     }
 
     pub fn find_server(&self, link: LinkId) -> Option<usize> {
-        self.servers.iter().position(|server| server.get_links().any(|candidate| candidate.id == link))
+        self.servers.iter().position(|server| server.get_links().any(|candidate| candidate.get_id() == link))
     }
 
     pub fn record_message(&mut self, index: usize, link: LinkId, batch: Option<&Batch>, now: Instant) {
         let server = &mut self.servers[index];
-        if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.id == link) {
+        if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.get_id() == link) {
             live_link.record_message(now);
             if let Some(&Batch { applied_index, is_in_contact, is_leader, writer_status, .. }) = batch {
                 server.report =
@@ -258,20 +230,18 @@ impl Servers {
                 let id = environment.open_link(&server.address);
                 // Any request starts the server's heartbeats.
                 environment.send_message(id, ReaderRequest::PushParts { streams: Vec::new(), after_index: 0 }.into());
-                server.live_link = Some(Link::new(id, now));
+                server.live_link = Some(LinkHealth::new(id, LinkKind::LogFeed, now));
             }
             for link in server.live_link.iter_mut().chain(&mut server.load_link) {
-                link.is_accepted = environment.is_link_accepted(link.id);
-                link.heard_at =
-                    environment.get_partial_receive_time(link.id).into_iter().fold(link.heard_at, Instant::max);
+                link.observe_transport(environment);
             }
             server.avoided_until.take_if(|time| *time <= now);
             let load_duration = server.load_started_at.filter(|_| prefers_throughput).map(|time| now - time);
             server.silence_extension = load_duration.unwrap_or_default() / LOAD_DURATION_DIVISOR;
-            // A paused server accepts links too, so the choice of a server does not wait for `FIRST_MESSAGE_TIMEOUT`.
+            // A paused server accepts links too, so the choice of a server does not wait until its link expires.
             server.is_handshake_overdue = server
                 .live_link
-                .is_some_and(|link| !link.has_received_message && link.heard_at + SILENCE_TIMEOUT <= now);
+                .is_some_and(|link| !link.is_established() && link.get_status(now) >= LinkStatus::Overdue);
             if server.is_handshake_overdue || server.is_silent(now) {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
             }
@@ -308,7 +278,7 @@ impl Servers {
     /// and not after as many changes as a shard has other replicas.
     pub fn is_replaceable(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link, is_healthy, .. } = self.servers[index];
-        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.id, LAG_TIMEOUT));
+        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.get_id(), LAG_TIMEOUT));
         let avoided_count =
             self.servers.iter().filter(|other| other.is_healthy && other.avoided_until.is_some()).count();
         let is_candidate = |other: &Server| other.avoided_until.is_none() && avoided_count < REPLICA_COUNT - 1;
@@ -320,8 +290,8 @@ impl Servers {
     /// report, or that report is behind another server's.
     pub fn is_congested(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link: Some(link), report: Some(report), lag, .. } = self.servers[index] else { return false };
-        environment.is_receiving(link.id, LAG_TIMEOUT)
-            && (lag.is_some() || environment.get_partial_receive_time(link.id) > Some(report.received_at))
+        environment.is_receiving(link.get_id(), LAG_TIMEOUT)
+            && (lag.is_some() || environment.get_partial_receive_time(link.get_id()) > Some(report.received_at))
     }
 
     pub fn is_healthy(&self, index: usize) -> bool {
@@ -368,7 +338,7 @@ impl Servers {
 
     pub fn send_request(&self, environment: &mut dyn Environment, index: usize, request: ReaderRequest) {
         if let Some(link) = self.servers[index].live_link {
-            environment.send_message(link.id, request.into());
+            environment.send_message(link.get_id(), request.into());
         }
     }
 
@@ -380,15 +350,15 @@ impl Servers {
             if self.are_loads_paused {
                 environment.send_message(id, ReaderRequest::PauseLoads { is_paused: true }.into());
             }
-            Link::new(id, environment.get_time())
+            LinkHealth::new(id, LinkKind::LogFeed, environment.get_time())
         });
-        environment.send_message(link.id, request.into());
+        environment.send_message(link.get_id(), request.into());
     }
 
     pub fn set_loads_paused(&mut self, environment: &mut dyn Environment, is_paused: bool) {
         if std::mem::replace(&mut self.are_loads_paused, is_paused) != is_paused {
             for link in self.servers.iter().filter_map(|server| server.load_link) {
-                environment.send_message(link.id, ReaderRequest::PauseLoads { is_paused }.into());
+                environment.send_message(link.get_id(), ReaderRequest::PauseLoads { is_paused }.into());
             }
         }
     }
@@ -396,13 +366,13 @@ impl Servers {
     pub fn close_load_links(&mut self, environment: &mut dyn Environment) {
         for server in &mut self.servers {
             server.load_started_at = None;
-            server.load_link.take().into_iter().for_each(|link| environment.close_link(link.id));
+            server.load_link.take().into_iter().for_each(|link| environment.close_link(link.get_id()));
         }
     }
 
     pub fn disconnect(&mut self, environment: &mut dyn Environment, index: usize) {
         let server = &mut self.servers[index];
-        server.get_links().for_each(|link| environment.close_link(link.id));
+        server.get_links().for_each(|link| environment.close_link(link.get_id()));
         let reconnect_at = Some(environment.get_time() + RECONNECT_DELAY);
         let address = std::mem::take(&mut server.address);
         let Server { avoided_until, avoided_for_lag_until, .. } = *server;
@@ -415,8 +385,8 @@ impl Server {
     fn update_lag_excuse(&mut self, environment: &dyn Environment, report: Report) {
         self.lagging_since = self.lag.map(|(_, since)| self.lagging_since.unwrap_or(since));
         let Some(lagging_since) = self.lagging_since else { return self.lag_excused_until = None };
-        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.id, LAG_TIMEOUT));
-        let arrival_time = receiving_link.and_then(|link| environment.estimate_arrival_time(link.id));
+        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.get_id(), LAG_TIMEOUT));
+        let arrival_time = receiving_link.and_then(|link| environment.estimate_arrival_time(link.get_id()));
         if let Some(time) = arrival_time.filter(|time| report.received_at + LAG_TIMEOUT <= *time) {
             self.lag_excused_until = (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + HEARTBEAT_INTERVAL);
         }
@@ -431,10 +401,10 @@ impl Server {
     }
 
     fn is_silent(&self, now: Instant) -> bool {
-        self.get_links().any(|link| link.get_silence_deadline() + self.silence_extension <= now)
+        self.get_links().any(|link| link.get_status(now - self.silence_extension) == LinkStatus::Expired)
     }
 
-    fn get_links(&self) -> impl Iterator<Item = Link> {
+    fn get_links(&self) -> impl Iterator<Item = LinkHealth> {
         self.live_link.into_iter().chain(self.load_link)
     }
 }

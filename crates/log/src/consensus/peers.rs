@@ -2,25 +2,21 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind, LinkStatus, RECONNECT_DELAY};
 use livejoin_protocol::record::{LogId, LogTopology};
 use livejoin_protocol::replication::{RepairProgress, ReplicationMessage, VoterRegistry};
 
 use crate::LogConfig;
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// A link is replaced after this many unanswered pings. Counting pings, not time, tolerates a pause of this process.
-const UNANSWERED_PING_COUNT_MAX: u32 = 8;
 /// Raft messages are dropped while a link's queue is above this; Raft repeats them.
 const QUEUED_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Default)]
 struct Peer {
-    outbound_link: Option<LinkId>,
-    /// Whether anything has arrived on `outbound_link`.
-    has_answered: bool,
-    unanswered_ping_count: u32,
+    outbound_link: Option<LinkHealth>,
+    /// Whether `outbound_link` is established, and was responsive at its last ping or message.
+    is_answering: bool,
     /// The time of the next ping or connection attempt.
     due_at: Option<Instant>,
     inbound_link: Option<LinkId>,
@@ -32,6 +28,12 @@ struct Peer {
     registered_incarnation: Option<u64>,
     /// From its newest `Pong`.
     progress: RepairProgress,
+}
+
+impl Peer {
+    fn get_outbound_link(&self) -> Option<LinkId> {
+        self.outbound_link.map(|link| link.get_id())
+    }
 }
 
 pub struct Peers {
@@ -67,15 +69,14 @@ impl Peers {
             }
             let is_receiving = |link: &LinkId| environment.is_receiving(*link, PING_INTERVAL);
             receiving_links.extend(peer.inbound_link.filter(is_receiving));
-            if peer.outbound_link.as_ref().is_some_and(is_receiving) {
-                peer.unanswered_ping_count = 0;
+            if let Some(link) = &mut peer.outbound_link {
+                link.exclude_own_pause(peer.due_at.map_or(Duration::ZERO, |time| now - time), now);
+                link.observe_transport(environment);
             }
-            if let Some(link) = peer.outbound_link.take_if(|_| peer.unanswered_ping_count >= UNANSWERED_PING_COUNT_MAX)
-            {
-                environment.close_link(link);
+            if let Some(link) = peer.outbound_link.take_if(|link| link.get_status(now) == LinkStatus::Expired) {
+                environment.close_link(link.get_id());
             }
-            let link = *peer.outbound_link.get_or_insert_with(|| {
-                (peer.has_answered, peer.unanswered_ping_count) = (false, 0);
+            let link = peer.outbound_link.get_or_insert_with(|| {
                 peer.answering_incarnation = None;
                 let link = environment.open_link(&config.topology.servers[server_index]);
                 let hello = ReplicationMessage::Hello {
@@ -84,10 +85,11 @@ impl Peers {
                     recipient_index: server_index,
                 };
                 environment.send_message(link, hello.into());
-                link
+                LinkHealth::new(link, LinkKind::Requests, now)
             });
-            environment.send_message(link, ReplicationMessage::Ping { log_id, registry }.into());
-            peer.unanswered_ping_count += 1;
+            environment.send_message(link.get_id(), ReplicationMessage::Ping { log_id, registry }.into());
+            link.record_request(now);
+            peer.is_answering = link.is_established() && link.get_status(now) == LinkStatus::Responsive;
             peer.due_at = Some(now + PING_INTERVAL);
         }
         receiving_links
@@ -120,14 +122,14 @@ impl Peers {
     pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
         for peer in &mut self.peers {
             peer.inbound_link.take_if(|inbound_link| *inbound_link == link);
-            if peer.outbound_link.take_if(|outbound_link| *outbound_link == link).is_some() {
-                peer.due_at = Some(now + RECONNECT_INTERVAL);
+            if peer.outbound_link.take_if(|outbound_link| outbound_link.get_id() == link).is_some() {
+                peer.due_at = Some(now + RECONNECT_DELAY);
             }
         }
     }
 
     pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
-        self.peers.iter().flat_map(|peer| peer.outbound_link.into_iter().chain(peer.inbound_link))
+        self.peers.iter().flat_map(|peer| peer.get_outbound_link().into_iter().chain(peer.inbound_link))
     }
 
     /// Returns the peer that opened `link`.
@@ -136,10 +138,11 @@ impl Peers {
     }
 
     /// Notes that a response arrived on `link`, and returns the peer to which this server opened it.
-    pub fn note_response(&mut self, link: LinkId) -> Option<usize> {
-        let server_index = self.peers.iter().position(|peer| peer.outbound_link == Some(link))?;
+    pub fn note_response(&mut self, link: LinkId, now: Instant) -> Option<usize> {
+        let server_index = self.peers.iter().position(|peer| peer.get_outbound_link() == Some(link))?;
         let peer = &mut self.peers[server_index];
-        (peer.has_answered, peer.unanswered_ping_count) = (true, 0);
+        peer.outbound_link.as_mut()?.record_message(now);
+        peer.is_answering = true;
         Some(server_index)
     }
 
@@ -182,12 +185,12 @@ impl Peers {
     /// Returns the link for requests to a peer, if that peer answers on it.
     pub fn get_live_link(&self, server_index: usize) -> Option<LinkId> {
         let peer = &self.peers[server_index];
-        peer.outbound_link.filter(|_| peer.has_answered && peer.unanswered_ping_count <= 2)
+        peer.get_outbound_link().filter(|_| peer.is_answering)
     }
 
     /// Returns whether a request sent on `link` can still be answered.
     pub fn is_link_open(&self, link: LinkId) -> bool {
-        self.peers.iter().any(|peer| peer.outbound_link == Some(link))
+        self.peers.iter().any(|peer| peer.get_outbound_link() == Some(link))
     }
 
     /// Returns the process whose requests arrive, unless it is a voter that is superseded or not yet registered.
@@ -204,7 +207,7 @@ impl Peers {
 
     /// Sends a message that may be lost.
     pub fn send_message(&self, environment: &mut dyn Environment, server_index: usize, message: ReplicationMessage) {
-        if let Some(link) = self.peers[server_index].outbound_link
+        if let Some(link) = self.peers[server_index].get_outbound_link()
             && environment.get_queued_bytes(link) < QUEUED_BYTES_MAX
         {
             environment.send_message(link, message.into());

@@ -140,7 +140,7 @@ impl LogWriter {
     pub fn report_answered_failover(&mut self, environment: &mut dyn Environment, timeline: u32) {
         self.reports.answered_timeline = self.reports.answered_timeline.max(timeline);
         let Some(request) = self.reports.create_request(&self.config.name) else { return };
-        for link in self.servers.iter().filter_map(|server| server.link) {
+        for link in self.servers.iter().filter_map(|server| server.get_link()) {
             environment.send_message(link, request.clone().into());
         }
     }
@@ -194,7 +194,7 @@ impl LogWriter {
     }
 
     fn find_server(&self, link: LinkId) -> Option<usize> {
-        self.servers.iter().position(|server| server.link == Some(link))
+        self.servers.iter().position(|server| server.get_link() == Some(link))
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
@@ -456,7 +456,7 @@ impl LogWriter {
         let verified_at = observed_at.min(quorum_contacted_at);
         for server in &mut self.servers {
             if let Some((link, attestation)) =
-                server.link.zip(server.reader_probes.take_attestation(version, verified_at))
+                server.get_link().zip(server.reader_probes.take_attestation(version, verified_at))
             {
                 environment.send_message(link, WriterRequest::Attestation { epoch, attestation }.into());
             }
@@ -582,7 +582,7 @@ impl LogWriter {
         let application = self.get_committed_state().application.as_ref();
         let Some(application) = application.filter(|_| !tables.is_empty()) else { return };
         let request = WriterRequest::DropTables { application_checksum: xxh3_64(application), tables };
-        for link in self.servers.iter().filter_map(|server| server.link) {
+        for link in self.servers.iter().filter_map(|server| server.get_link()) {
             environment.send_message(link, request.clone().into());
         }
     }

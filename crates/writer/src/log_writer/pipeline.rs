@@ -223,7 +223,7 @@ impl Pipeline {
             let record_index = record_batches[0].parts.get_record_index();
             server.next_batch = server.next_batch.max((record_index, 0));
             while server.next_batch.1 < record_batches.len() {
-                if server.link.is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
+                if server.get_link().is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
                     return;
                 }
                 let (mut batches, mut byte_count) = (Vec::new(), 0);

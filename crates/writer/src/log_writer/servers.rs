@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind, LinkStatus};
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::part_batch::PartBatch;
@@ -12,27 +12,16 @@ use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest}
 
 use super::leader_monitor::VoterHealth;
 
-/// A link on which a request has waited this long without any response is closed and reopened.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Replaces `SILENCE_TIMEOUT` until the first response on an accepted link, which takes five round trips.
-const FIRST_RESPONSE_TIMEOUT: Duration = WRITER_LEASE.saturating_mul(5);
-
-/// A server's report of the leader is ignored once the server has been silent for this long.
-const LEADER_REPORT_LIFETIME: Duration = Duration::from_millis(500);
-
 /// A running leader without a quorum steps down within half of this time.
 const STEP_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Server {
     address: Address,
-    pub link: Option<LinkId>,
+    link: Option<LinkHealth>,
     /// What the server has reported on this link.
     pub identity: Option<LogIdentity>,
     /// When the next heartbeat, epoch request or reconnection is due.
     pub next_request_at: Option<Instant>,
-    /// When the oldest request since the last response was sent.
-    unanswered_since: Option<Instant>,
     /// When the first and the latest response on this link arrived.
     first_response_at: Option<Instant>,
     last_response_at: Option<Instant>,
@@ -84,7 +73,6 @@ impl Server {
             link: None,
             identity: None,
             next_request_at: None,
-            unanswered_since: None,
             first_response_at: None,
             last_response_at: None,
             reported_leader: None,
@@ -108,8 +96,12 @@ impl Server {
         &self.address
     }
 
+    pub fn get_link(&self) -> Option<LinkId> {
+        self.link.map(|link| link.get_id())
+    }
+
     pub fn is_awaiting_response(&self) -> bool {
-        self.unanswered_since.is_some()
+        self.link.is_some_and(|link| link.is_expecting_message())
     }
 
     pub fn get_unacknowledged_bytes(&self) -> usize {
@@ -117,7 +109,7 @@ impl Server {
     }
 
     pub fn record_response(&mut self, now: Instant) {
-        self.unanswered_since = None;
+        self.link.iter_mut().for_each(|link| link.record_message(now));
         self.first_response_at.get_or_insert(now);
         self.last_response_at = Some(now);
     }
@@ -130,9 +122,9 @@ impl Server {
 
     /// Sends `request`, or drops it if the link is closed.
     pub fn send_request(&mut self, environment: &mut dyn Environment, request: WriterRequest) {
-        if let Some(link) = self.link {
-            self.unanswered_since.get_or_insert(environment.get_time());
-            environment.send_message(link, request.into());
+        if let Some(link) = &mut self.link {
+            link.record_request(environment.get_time());
+            environment.send_message(link.get_id(), request.into());
         }
     }
 
@@ -208,7 +200,7 @@ impl Server {
     }
 
     pub fn close_link(&mut self, environment: &mut dyn Environment) {
-        if let Some(link) = self.link {
+        if let Some(link) = self.get_link() {
             environment.close_link(link);
         }
         self.reset_link();
@@ -221,18 +213,17 @@ impl Server {
             return false;
         }
         self.next_request_at = Some(now + HEARTBEAT_INTERVAL);
-        let is_in_handshake =
-            self.first_response_at.is_none() && self.link.is_some_and(|link| environment.is_link_accepted(link));
-        if self.is_silent(now, if is_in_handshake { FIRST_RESPONSE_TIMEOUT } else { SILENCE_TIMEOUT }) {
+        self.link.iter_mut().for_each(|link| link.observe_transport(environment));
+        if self.has_link_status(now, LinkStatus::Expired) {
             tracing::debug!(address = self.address, "log server is silent; reconnecting");
             self.close_link(environment);
         }
-        self.link.get_or_insert_with(|| environment.open_link(&self.address));
+        self.link.get_or_insert_with(|| LinkHealth::new(environment.open_link(&self.address), LinkKind::Requests, now));
         true
     }
 
-    fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
-        self.unanswered_since.is_some_and(|since| now >= since + timeout)
+    fn has_link_status(&self, now: Instant, status: LinkStatus) -> bool {
+        self.link.is_some_and(|link| link.get_status(now) == status)
     }
 }
 
@@ -254,7 +245,7 @@ pub(super) fn find_quorum_contact_time(servers: &[Server]) -> Option<Instant> {
 pub(super) fn choose_leader(servers: &[Server], current_leader: usize, now: Instant) -> usize {
     let count_reports = |candidate: usize| {
         let is_reporting = |server: &&Server| {
-            server.reported_leader == Some(candidate) && !server.is_silent(now, LEADER_REPORT_LIFETIME)
+            server.reported_leader == Some(candidate) && server.has_link_status(now, LinkStatus::Responsive)
         };
         servers.iter().take(REPLICA_COUNT).filter(is_reporting).count()
     };

@@ -285,7 +285,7 @@ impl Session {
 
     fn send_to_leader(&mut self, environment: &mut dyn Environment, servers: &mut [Server]) {
         let now = environment.get_time();
-        let leader_link = servers[self.leader_index].link;
+        let leader_link = servers[self.leader_index].get_link();
         let is_new_link = std::mem::replace(&mut self.leader_link, leader_link) != leader_link;
         if is_new_link {
             self.restart_requests(now);
