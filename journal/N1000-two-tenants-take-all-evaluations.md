@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Still open.** Long evaluations of six tenants that start one after another, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
-Expected failure: `start_an_evaluation_beside_those_of_many_tenants`.
+Expected failure: `resume_a_cheap_view_beside_the_expensive_resumes_of_six_tenants` in `crates/simulation`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. The limit stays, since engines aborted without it. Views with little measured work could be admitted outside it.
 
-**Test.** The expected failure `start_an_evaluation_beside_those_of_the_same_tenant` in `crates/engine`.
+**Test.** The expected failure `resume_a_cheap_view_beside_the_expensive_resumes_of_its_tenant` in `crates/simulation`.

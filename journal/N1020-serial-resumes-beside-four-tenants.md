@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. Views with little operator state could be exempt from the limit. The limit stays, because without it both engines abort.
 
-**Test.** The expected failure `start_several_evaluations_beside_those_of_four_tenants` in `crates/engine`.
+**Test.** The expected failure `resume_many_cheap_views_beside_the_expensive_resumes_of_four_tenants` in `crates/simulation`.

@@ -17,4 +17,4 @@ An earlier run on overloaded cores, in which the link carried only 20 Mbit/s, ha
 ([N655](N655-burst-behind-an-answer.md)).
 
 **Still open.** If the deltas exceed the link, or 256 MiB of them accumulate during the answer, the result still restarts. A full fix lets the gateway keep the answer and
-fetch the difference from it; it has not been attempted. Expected failure: `keep_an_answer_whose_deltas_exceed_the_link` in `crates/engine`.
+fetch the difference from it; it has not been attempted. Expected failure: `answer_a_large_view_whose_deltas_exceed_the_link` in `crates/simulation`.

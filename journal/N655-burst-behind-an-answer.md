@@ -11,4 +11,4 @@ first result of 1 MB took 37 s. Before that fix, they took 8 and 9 s.
 **State.** Open; no fix has been attempted. Closing the view after its answer would bring back the hang of N651. The gateway must first be able to keep an answer
 and fetch the difference from it.
 
-**Test.** The expected failure `take_a_large_result_after_an_answer_with_a_burst_of_deltas` in `crates/engine`.
+**Test.** The expected failure `answer_another_tenant_after_a_first_result_with_a_burst_of_deltas` in `crates/simulation`.

@@ -18,4 +18,4 @@ than before. The next read is the one whose next tenant has waited longest. From
 **Cost.** A read that waits for its turn keeps its rows, within the common limit of reads.
 
 **Still open.** The requests of one read run in the order of their positions, and at most eight reads start, in arrival order, whatever their tenants.
-Expected failure: `alternate_between_the_tenants_of_one_read` in `crates/engine`.
+Expected failure: `resume_a_cheap_view_from_before_the_history_beside_another_tenant` in `crates/simulation`.

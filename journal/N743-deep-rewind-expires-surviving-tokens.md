@@ -15,4 +15,4 @@ have no proof. It used to give up at the first, although an older one was usable
 
 **Still open.** The first version kept one more copy per rewind: 60 MB grew to 604 MB after eight. A rewind now retires nothing while the input has retired bases, so tokens
 from between the two reloads expire (`keep_one_retired_copy_across_repeated_reloads` in `crates/store`).
-Expected failure: `find_the_base_from_between_two_reloads` in `crates/store`.
+Expected failure: `resume_from_between_two_rewinds_that_exceed_the_history` in `crates/simulation`.

@@ -8,4 +8,4 @@
 
 **State.** Open; no fix has been attempted. To run concurrently within the limit, reads would have to keep fewer changes.
 
-**Test.** The expected failure `run_the_halves_of_a_bisected_read_concurrently` in `crates/engine`.
+**Test.** The expected failure `resume_within_10_s_across_more_changes_than_resume_bytes_max` in `crates/simulation`.

@@ -25,4 +25,4 @@ This chooses whom to ask. No frontier depends on it, and the protocol is unchang
 in one test the median delivery took 0.5 s instead of 0.01 s.
 
 **Still open.** A commit or a burst that needs over 1.2 s on the engine's link still changes the source twice in 10 s.
-Expected failure: `keep_a_source_whose_commit_takes_1500_ms_on_the_link_of_the_reader` in `crates/reader`.
+Expected failure: `deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine` in `crates/simulation`.

@@ -13,4 +13,4 @@
 **Cost.** Many tenants with long evaluations delay the resumes of others. From 65% of the budget, a takeover finishes its resumes more slowly.
 
 **Still open.** The limit counts evaluations, not bytes, so 32 of very large views can exceed the budget.
-Expected failure: `start_one_evaluation_at_a_time_without_knowing_its_size` in `crates/engine`.
+Expected failure: `resume_many_expensive_views_within_resume_bytes_max` in `crates/simulation`.

@@ -9,4 +9,4 @@ loaded the input again, and a token from after the rewind got an `expired` reset
 
 **Open.** No fix was tried.
 
-**Test.** The expected failure `adopt_a_base_whose_version_is_discarded_without_any_of_its_changes` in `crates/simulation`.
+**Test.** The expected failure `resume_after_a_restart_from_a_base_whose_version_is_discarded` in `crates/simulation`.

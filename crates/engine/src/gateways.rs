@@ -638,27 +638,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N651: deltas that exceed the link discard the answer before them")]
-    fn keep_an_answer_whose_deltas_exceed_the_link() {
-        assert!(is_answer_backlog_sent(2), "N651: deltas that exceed the link discard the answer before them");
-    }
-
-    #[test]
-    #[should_panic(expected = "N655: the deltas behind a sent answer delay other large results")]
-    fn take_a_large_result_after_an_answer_with_a_burst_of_deltas() {
-        let mut gateways = add_deltas([20]);
-        gateways.register_fetch(Subscriber { link: LINK, view: ViewId(0) }, 1);
-        add_answer(&mut gateways, 1, 1 << 20);
-        (0..40).for_each(|_| add_delta(&mut gateways, ViewId(0), 2 << 20));
-        let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
-        while withheld.is_sending_answer(ViewId(0)) {
-            withheld.pop_event(256 << 10);
-        }
-        let has_room = gateways.has_room(&Recorder::default(), LINK, true);
-        assert!(has_room, "N655: the deltas behind a sent answer delay other large results");
-    }
-
-    #[test]
     fn send_no_more_of_a_cancelled_answer() {
         let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
         (1..=4).for_each(|request_id| _ = gateways.register_fetch(subscriber, request_id));
@@ -676,16 +655,6 @@ mod tests {
         let events: Vec<_> = std::iter::from_fn(|| withheld.pop_event(600 << 10)).map(describe_event).collect();
         assert_eq!(events, ["chunk 0 of 0", "chunk 0 of 0", "chunk 0 of 1024", "answer 4"]);
         assert_eq!(withheld.get_size_bytes(), 0);
-    }
-
-    #[test]
-    #[should_panic(expected = "N541: the deltas of a view wait for the first result of its next tab")]
-    fn send_a_delta_before_the_first_result_of_another_tab() {
-        let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
-        gateways.register_fetch(subscriber, 1);
-        add_answer(&mut gateways, 1, 1 << 20);
-        let is_withheld = gateways.links[&LINK].withheld.is_view_withheld(ViewId(0));
-        assert!(!is_withheld, "N541: the deltas of a view wait for the first result of its next tab");
     }
 
     #[test]

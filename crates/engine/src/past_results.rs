@@ -835,17 +835,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N682: a resume at the memory budget is reset")]
-    fn resume_from_a_base_at_the_memory_budget() {
-        let mut resumes = StoredResumes::new([Version::new(1, 5)]);
-        resumes.results.memory_pressure = MemoryPressure::Exhausted;
-        let snapshot = resumes.start_reads(0)[0];
-        resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
-        resumes.evaluate_results(&encode_rows(4 * RESUME_BYTES_MAX));
-        assert!(has_rows(&resumes.responses[0]), "N682: a resume at the memory budget is reset");
-    }
-
-    #[test]
     fn refuse_only_the_resume_whose_rows_from_bases_exceed_the_memory_budget() {
         for (pressure, expected) in [(MemoryPressure::High, [true, true]), (MemoryPressure::Exhausted, [false, true])] {
             let mut resumes = StoredResumes::new([5, 6].map(|position| Version::new(1, position)));
@@ -972,22 +961,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N742: the requests of one read ignore tenants")]
-    fn alternate_between_the_tenants_of_one_read() {
-        assert!(is_answered_beside_busy_tenant(Version::new(1, 6)), "N742: the requests of one read ignore tenants");
-    }
-
-    #[test]
-    #[should_panic(expected = "N744: the halves of a bisected read run sequentially")]
-    fn run_the_halves_of_a_bisected_read_concurrently() {
-        let mut resumes = StoredResumes::new([5, 1000].map(|position| Version::new(1, position)));
-        let snapshot = resumes.start_reads(0)[0];
-        let changes = encode_rows(RESUME_BYTES_MAX).into();
-        resumes.results.handle_changes(&mut resumes.reader, snapshot, resumes.input, changes);
-        assert_eq!(resumes.start_reads(0).len(), 2, "N744: the halves of a bisected read run sequentially");
-    }
-
-    #[test]
     fn start_a_waiting_read_before_one_that_was_cancelled_while_blocked() {
         let mut resumes = StoredResumes::new((1..=3).map(|timeline| Version::new(timeline, 5)));
         resumes.results.read_count_max = 2;
@@ -1006,12 +979,6 @@ mod tests {
         assert_eq!(run_grouped_resumes(0, 16), (64, 7));
         assert_eq!(run_grouped_resumes(0, 0), (0, 15));
         assert_eq!(run_grouped_resumes(100, 64), (0, 1));
-    }
-
-    #[test]
-    #[should_panic(expected = "N681: resumes that fit alone expire beside later ones of their base")]
-    fn resume_beside_later_tokens_of_the_same_base() {
-        assert!(run_grouped_resumes(0, 4).0 > 0, "N681: resumes that fit alone expire beside later ones of their base");
     }
 
     #[test]

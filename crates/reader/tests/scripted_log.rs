@@ -749,12 +749,6 @@ fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
 }
 
 #[test]
-#[should_panic(expected = "N831: a transfer of over 1.2 s is repeated")]
-fn keep_a_source_whose_commit_takes_1500_ms_on_the_link_of_the_reader() {
-    assert_eq!(find_source_change_time_ms(2000, 1500), None, "N831: a transfer of over 1.2 s is repeated");
-}
-
-#[test]
 fn leave_a_source_whose_transfers_would_exceed_the_delivery_limit() {
     assert_eq!(find_source_change_time_ms(5000, 2500), Some(400));
     assert_eq!(find_source_change_time_ms(500, 700), Some(1100));

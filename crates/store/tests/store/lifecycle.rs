@@ -254,19 +254,6 @@ fn keep_one_retired_copy_across_repeated_reloads() {
 }
 
 #[test]
-#[should_panic(expected = "N743: a second reload drops the bases since the first")]
-fn find_the_base_from_between_two_reloads() {
-    let (mut driver, layout) = (start_loaded_store(), create_layout(&[BY_LIST]));
-    driver.store.retire_bases_once(driver.input);
-    driver.load_rows(&layout, encode_items(0..100, "b"));
-    driver.merge_changes(encode_items([5], "c"), 9);
-    driver.store.retire_bases_once(driver.input);
-    driver.store.remove(driver.input);
-    let base = driver.store.find_base(driver.input, Version::new(1, 9), &[], |_| true).unwrap();
-    assert_eq!(base.get_version(), create_version(9), "N743: a second reload drops the bases since the first");
-}
-
-#[test]
 fn keep_a_retired_base_with_its_columns_for_the_retention() {
     let mut driver = start_loaded_store();
     let (input, version) = (driver.input, Version::new(1, 1));

@@ -1,5 +1,11 @@
 //! Open bugs that delay deliveries, scaled down: slow disks replace millions of rows. Times are simulated.
 
+mod client;
+mod heap;
+mod large_results;
+mod resume_delays;
+mod resume_resets;
+
 use std::ops::Range;
 use std::time::Duration;
 

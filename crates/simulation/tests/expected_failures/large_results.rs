@@ -1,0 +1,100 @@
+//! What large results and commits delay on a slow link.
+
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_simulation::{Operation, Simulation, SimulationConfig, Table};
+use livejoin_test_network::LinkLimits;
+use serde_json::Value;
+
+use crate::SECOND;
+use crate::client::{Client, UserView, commit_operations, create_issue, insert_issues, start_single_engine};
+
+const MEGABYTE: i64 = 1_000_000;
+const LARGE_VIEW: UserView = UserView { query: "padded", team_id: 0, user_id: 0 };
+const SMALL_VIEW: UserView = UserView { query: "issue_count", team_id: 0, user_id: 0 };
+
+fn limit_links(simulation: &mut Simulation, role: Role, bytes_per_second: u32) {
+    let node = simulation.cluster.list_nodes(role).start;
+    simulation.cluster.network.limit_links(node, LinkLimits { bytes_per_second, extra_delay: Duration::ZERO });
+}
+
+/// `LARGE_VIEW` takes 5 s on the gateway's link, and the same query of team 1 takes 1 s.
+fn start_with_large_results() -> Simulation {
+    let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
+    commit_operations(&mut simulation, (1..=6).map(|id| create_issue(id, i64::from(id == 1), MEGABYTE)));
+    limit_links(&mut simulation, Role::Gateway, MEGABYTE as u32);
+    simulation
+}
+
+/// Gives `LARGE_VIEW` a delta of 1 MB, and `SMALL_VIEW` a small one. `index` must count the calls.
+fn rewrite_large_row(simulation: &mut Simulation, index: i64) {
+    let delete = Operation::create_delete(Table::Issues, -6 - index);
+    commit_operations(simulation, [delete, create_issue(7 + index, 0, MEGABYTE), create_issue(1000 + index, 0, 1)]);
+}
+
+#[test]
+#[should_panic(expected = "N541: the deltas of a view wait for the first result of its next tab")]
+fn deliver_in_time_while_another_tab_opens_the_same_large_view() {
+    let simulation = &mut start_with_large_results();
+    let client = Client::open_view(simulation, LARGE_VIEW);
+    client.wait_for_answer(simulation);
+    Client::open_view(simulation, LARGE_VIEW);
+    simulation.run_for(SECOND / 2);
+    insert_issues(simulation, [1000], 0);
+    simulation.run_for(2 * SECOND);
+    let has_update = !client.take_results(simulation).is_empty();
+    assert!(has_update, "N541: the deltas of a view wait for the first result of its next tab");
+}
+
+#[test]
+#[should_panic(expected = "N651: a first result does not arrive while its deltas exceed the link")]
+fn answer_a_large_view_whose_deltas_exceed_the_link() {
+    let simulation = &mut start_with_large_results();
+    let client = Client::open_view(simulation, SMALL_VIEW);
+    client.wait_for_answer(simulation);
+    client.add_subscriptions(simulation, 1, &[(LARGE_VIEW, &Value::Null)]);
+    // The result and one merged difference take 6 s of these 30.
+    let is_answered = (0..120).any(|index| {
+        rewrite_large_row(simulation, index);
+        simulation.run_for(SECOND / 5);
+        client.take_results(simulation).iter().any(|message| message["type"] == "subscribed")
+    });
+    assert!(is_answered, "N651: a first result does not arrive while its deltas exceed the link");
+}
+
+#[test]
+#[should_panic(expected = "N655: the deltas behind a sent answer delay other large results")]
+fn answer_another_tenant_after_a_first_result_with_a_burst_of_deltas() {
+    let simulation = &mut start_with_large_results();
+    Client::open_view(simulation, LARGE_VIEW);
+    simulation.run_for(SECOND / 2);
+    (0..30).for_each(|index| rewrite_large_row(simulation, index));
+    let other_view = UserView { team_id: 1, user_id: 1, ..LARGE_VIEW };
+    let delay = Client::open_view(simulation, other_view).wait_for_answer(simulation).delay;
+    // Both results and one merged difference take 7 s.
+    assert!(delay <= 10 * SECOND, "N655: the deltas behind a sent answer delay other large results: {delay:?}");
+}
+
+/// Returns the delivery time of a commit that takes `transfer_duration` on the engine's link.
+fn measure_large_commit(transfer_duration: Duration) -> Duration {
+    let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
+    let initial_byte_count = simulation.get_traffic(Role::Log, Role::Engine).byte_count;
+    insert_issues(simulation, 1..3000, 0);
+    let client = Client::open_view(simulation, SMALL_VIEW);
+    client.wait_for_answer(simulation);
+    let byte_count = simulation.get_traffic(Role::Log, Role::Engine).byte_count - initial_byte_count;
+    limit_links(simulation, Role::Engine, (byte_count as f64 / transfer_duration.as_secs_f64()) as u32);
+    insert_issues(simulation, 3001..6000, 0);
+    let committed_at = simulation.get_time();
+    client.wait_for_answer(simulation);
+    simulation.get_time() - committed_at
+}
+
+#[test]
+#[should_panic(expected = "N831: a transfer of over 1.2 s is repeated")]
+fn deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine() {
+    assert!(measure_large_commit(SECOND) <= Duration::from_millis(1300));
+    let delay = measure_large_commit(Duration::from_millis(1700));
+    assert!(delay <= 2 * SECOND, "N831: a transfer of over 1.2 s is repeated: {delay:?}");
+}
