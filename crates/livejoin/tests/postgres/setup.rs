@@ -226,7 +226,9 @@ fn report_every_problem_in_one_run() {
 fn accept_the_status_token_only_for_the_status() {
     const STATUS_TOKEN: &str = "a-status-token-for-tests";
     let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
-    let token_argument = format!("--primary-arg=--status-token={STATUS_TOKEN}");
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, STATUS_TOKEN).unwrap();
+    let token_argument = format!("--primary-arg=--status-token-file={}", token_file.path().display());
     let arguments = [SMALL_CLUSTER, &[&token_argument]].concat();
     let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", &arguments);
     cluster.wait_for_status("");

@@ -1,0 +1,8 @@
+# E10: a clock that was once far ahead kept `now()` there
+
+**Cause.** The stored time was a lower bound of the next, without a limit.
+
+**Fix.** The time follows a step back of over 2 s, which views already handle for rewinds. A smaller one, as between two writers, still waits. The
+timestamp of a replication origin can be arbitrarily old, so it moves the time back no further than to PostgreSQL's own clock.
+
+**Test.** `follow_a_clock_that_returns_from_the_future` in `crates/primary`.
