@@ -13,7 +13,7 @@ use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
 use livejoin_protocol::writer::get_restart_number;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
-use livejoin_sql::Application;
+use livejoin_sql::{Application, DecodeError};
 use livejoin_store::Store;
 
 use crate::availability::AvailabilityReporter;
@@ -71,6 +71,7 @@ pub struct Engine {
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
+    failure: Option<DecodeError>,
 }
 
 impl Engine {
@@ -92,11 +93,17 @@ impl Engine {
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
+            failure: None,
             memory: MemoryState::default(),
             busy_tenants: BTreeMap::new(),
             config,
             metrics,
         }
+    }
+
+    /// Returns why the log's application cannot be run. The engine then serves nothing, and its process should exit.
+    pub fn get_failure(&self) -> Option<&DecodeError> {
+        self.failure.as_ref()
     }
 
     pub fn get_application(&self) -> Option<&Arc<Application>> {
@@ -170,7 +177,9 @@ impl Engine {
 
     fn apply_reader_events(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
-        while let Some(event) = self.reader.poll_event() {
+        while self.failure.is_none()
+            && let Some(event) = self.reader.poll_event()
+        {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
                 (ReaderEvent::Deployed { version, application }, _) => {
@@ -266,8 +275,15 @@ impl Engine {
 
     /// The deploy is at or below `version`.
     fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: Bytes) {
-        // Serving the previous application instead would give wrong answers for the changed queries.
-        let application = Application::decode(&encoded).expect("this release cannot run the log's application");
+        let application = match Application::decode(&encoded) {
+            Ok(application) => application,
+            Err(error) => {
+                // Serving the previous application instead would give wrong answers for the changed queries.
+                self.gateways.links.keys().for_each(|link| environment.close_link(*link));
+                self.failure = Some(error);
+                return;
+            }
+        };
         if let Some(query) = application.find_collation_mismatch() {
             tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
         }
@@ -415,6 +431,7 @@ fn create_log_context(reader: &LogReader, replica: &Replica) -> LogContext {
 impl Node for Engine {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
+            _ if self.failure.is_some() => environment.close_link(link),
             Message::ReaderResponse(response) => {
                 self.reader.handle_response(environment, link, response);
                 self.apply_reader_events(environment);
@@ -446,6 +463,9 @@ impl Node for Engine {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let now = environment.get_time();
+        if self.failure.is_some() {
+            return now + GAUGE_INTERVAL;
+        }
         let release_deadline = self.release_views(now);
         self.exchange_reads(environment);
         if let Some(replica) = self.replica.as_mut().filter(|replica| replica.backlog.has_work()) {
@@ -467,6 +487,9 @@ impl Node for Engine {
         let reader_deadline = self.reader.poll(environment);
         // Inputs that were reloaded above end their views before any frontier is promised for them.
         self.apply_reader_events(environment);
+        if self.failure.is_some() {
+            return now;
+        }
         self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);
         if self.gateways.links.values().any(|link| link.demand.is_advance_promised()) {

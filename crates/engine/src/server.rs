@@ -123,8 +123,15 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
             handle.request_poll();
         }
     };
+    let (failure_sender, mut failure_receiver) = tokio::sync::mpsc::channel(1);
+    runtime.set_poll_hook(move |engine, _| {
+        if let Some(failure) = engine.get_failure() {
+            _ = failure_sender.try_send(anyhow::anyhow!("cannot run the log's application: {failure}"));
+        }
+    });
     tokio::select! {
         result = runtime.run() => result,
+        Some(failure) = failure_receiver.recv() => Err(failure),
         result = poll_after_jobs => result,
     }
 }

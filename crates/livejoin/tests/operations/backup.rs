@@ -2,20 +2,16 @@
 
 use std::cell::Cell;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_load::client::ResetReason;
 use livejoin_progress::Version;
-use livejoin_protocol::Message;
-use livejoin_runtime::{ClientOptions, LinkEncryption, run_client};
-use livejoin_writer::{LogWriter, WriterConfig};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
-use crate::cluster::{Cluster, QUERIES, SECRET, wait_until};
+use crate::cluster::{Cluster, QUERIES, wait_until};
+use crate::raw_writer::commit_records;
 use crate::run_test;
 use crate::traffic::{OWNER_COUNT, Traffic};
 
@@ -120,48 +116,12 @@ fn restore_the_rows_of_routings() {
     });
 }
 
-/// Leaves the log as an interrupted restore does: with a commit, and without an application.
-struct InterruptedRestore(LogWriter);
-
-impl Node for InterruptedRestore {
-    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
-        if let Message::WriterResponse(response) = message {
-            self.0.handle_response(environment, link, response);
-        }
-    }
-
-    fn handle_link_closed(&mut self, _environment: &mut dyn Environment, link: LinkId) {
-        self.0.handle_link_closed(link);
-    }
-
-    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        if self.0.get_epoch().is_some() && self.0.get_version() == Version::INITIAL {
-            self.0.add_commit(1);
-        }
-        self.0.poll(environment)
-    }
-
-    fn is_ready(&self) -> bool {
-        self.0.get_epoch().is_some() && self.0.is_flushed()
-    }
-
-    fn get_status(&self, _environment: &dyn Environment) -> Value {
-        Value::Null
-    }
-}
-
 #[test]
 fn refuse_to_deploy_over_an_interrupted_restore() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;
-        let (log_servers, cluster_secret) = (cluster.list_log_servers(), SECRET.parse().unwrap());
-        let options =
-            ClientOptions { log_servers: log_servers.clone(), cluster_secret, link_encryption: LinkEncryption::Always };
-        let config =
-            WriterConfig { name: "restore".into(), log_servers, commit_interval: Duration::ZERO, buffer_bytes_max: 1 };
-        let mut writer = LogWriter::new(config);
-        writer.set_candidate(true);
-        run_client(&options, InterruptedRestore(writer), Node::is_ready).await;
+        // As a restore that ends before its application.
+        commit_records(&cluster, |writer, _| _ = writer.add_commit(1)).await;
 
         check_primary_refuses_log(&mut cluster).await;
         assert!(cluster.run_command("backup --output=backup").await.unwrap_err().contains("has no application"));

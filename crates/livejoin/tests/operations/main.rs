@@ -9,6 +9,7 @@ mod expected_failures;
 mod log_choice;
 mod monitoring;
 mod procedures;
+mod raw_writer;
 mod restored_disks;
 mod traffic;
 #[cfg(debug_assertions)]

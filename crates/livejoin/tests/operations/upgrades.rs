@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use crate::backup::get_version;
 use crate::cluster::{Cluster, Release, wait_until};
+use crate::raw_writer::commit_records;
 use crate::run_test;
 use crate::traffic::Traffic;
 
@@ -72,5 +73,29 @@ fn upgrade_with_a_rollback_halfway_and_keep_the_cluster_version() {
         cluster.release = Release::Current;
         let error = cluster.run_command("engine --name=engine-2").await.unwrap_err();
         assert!(error.contains(&format!("this node is too old: the cluster version is {new_version}")), "{error}");
+    });
+}
+
+#[test]
+fn report_an_undecodable_application_without_a_panic() {
+    const ENGINE_ERROR: &str = "cannot run the log's application: the encoded application is malformed";
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        let _traffic = Traffic::start_traffic(&cluster).await;
+        cluster.stop_node("primary-0", Signal::TERM).await;
+        commit_records(&cluster, |writer, environment| {
+            writer.add_deploy(environment, writer.get_version().position + 1, "\x02not JSON".into());
+        })
+        .await;
+        cluster.spawn_node("primary-0");
+        let has_errors = async || {
+            let logs = cluster.read_logs();
+            assert!(!logs.contains("panicked"));
+            logs.contains(ENGINE_ERROR) && logs.contains("cannot decode the log's application")
+        };
+        wait_until("the engine and the primary report the application", has_errors).await;
+        let error = cluster.run_command("engine --name=engine-1").await.unwrap_err();
+        assert!(error.contains(ENGINE_ERROR), "{error}");
+        assert_eq!(cluster.get_json("primary-0", "/v1/node").await["is_ready"], false);
     });
 }
