@@ -56,6 +56,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 ## The cluster
 
 - [Links between nodes](transport.md)
+- [Running two releases together](protocol-versions.md)
 - [Membership and placement](membership.md)
 - [Restarting an engine from its disk](engine-restart.md)
 - [Recovery under load](recovery-under-load.md)
