@@ -17,3 +17,5 @@ one that it first read. [X4](X4-outdated-directory.md) has the rest of the rule,
 **Test.** `deploys::keep_a_deploy_that_follows_the_start_of_a_standby` in `crates/primary`.
 
 **Cost.** None beyond that of X4.
+
+**Replaced** by [X4](X4-outdated-directory.md): a writer deploys its directory only into an empty log.

@@ -11,3 +11,5 @@
 **Test.** `clear_the_directory_error_after_the_deploy_that_it_names`.
 
 **Cost.** None.
+
+**Replaced** by [X4](X4-outdated-directory.md): a writer deploys its directory only into an empty log.

@@ -21,3 +21,5 @@ wrong clock cannot block all edits. A writer's report is lost if all log servers
 served release 2 before the fix and release 3 after it, with primaries and with sources.
 
 **Cost.** One small file, and one field in the link protocol. A writer whose clock is up to 5 s behind ignores an edit if it starts within that offset after a deploy.
+
+**Replaced** by [X4](X4-outdated-directory.md): a writer deploys its directory only into an empty log.

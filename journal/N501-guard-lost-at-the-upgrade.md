@@ -11,3 +11,5 @@
 **Test.** `keep_a_guard_that_the_first_release_has_stored` in `crates/postgres`.
 
 **Cost.** None.
+
+**Replaced** by [X4](X4-outdated-directory.md): a writer deploys its directory only into an empty log.

@@ -115,7 +115,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | X1 | **partly fixed** | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
 | X2 | fixed | [a malformed guard annotation was ignored](X2-ignored-guard-annotation.md) |
 | X3 | fixed | [a guard that always had a row was accepted](X3-guard-with-constant-row.md) |
-| X4 | **partly fixed**, the rest **given up** | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
+| X4 | fixed | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
 | X5 | fixed | [catalog queries call functions of other roles](X5-catalog-queries-call-user-functions.md) |
 | X6 | fixed | [a revoked member passes an outdated guard](X6-outdated-guard.md) |
 | X7 | fixed | [a removed signing key keeps its access](X7-removed-signing-key.md) |

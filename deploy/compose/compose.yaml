@@ -61,6 +61,15 @@ services:
     environment: *source
     volumes: ["${LIVEJOIN_APP:?}:/app:ro", "source-1:/data"]
     ports: ["127.0.0.1:7402:8000"]
+  # `docker compose run --rm deploy` deploys the application directory.
+  deploy:
+    image: livejoin
+    pull_policy: never
+    profiles: [tools]
+    command: deploy --app /app --url http://source-0:8000,http://source-1:8000
+    environment:
+      LIVEJOIN_ADMIN_TOKEN: ${LIVEJOIN_ADMIN_TOKEN:?}
+    volumes: ["${LIVEJOIN_APP:?}:/app:ro"]
   engine-0:
     <<: *node
     command: engine --name engine-0 --advertise engine-0:7000

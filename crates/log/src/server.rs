@@ -20,11 +20,10 @@ use crate::consensus::{
 };
 use crate::replica::Replica;
 use crate::service::{
-    Admission, CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, WriterReports,
-    Writers,
+    Admission, CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers,
 };
 use crate::shared_disk::SharedDisk;
-use crate::storage::{Event, Storage, open_for_rebuild, open_storage, read_directory_checksums};
+use crate::storage::{Event, Storage, open_for_rebuild, open_storage};
 use crate::{Disk, LogConfig, LogError, LogMetrics};
 
 pub struct LogServer {
@@ -68,10 +67,7 @@ impl LogServer {
         let incarnation = random.random();
         let disk = SharedDisk::new(disk);
         let (storage, log) = open_storage(Box::new(disk.clone()), &config, &metrics, incarnation)?;
-        let reports = WriterReports::restore(read_directory_checksums(disk.get_file_system())?);
-        let mut server = Self::new(config, disk, metrics, storage, log, incarnation, LogId(random.random()));
-        server.writers.reports = reports;
-        Ok(server)
+        Ok(Self::new(config, disk, metrics, storage, log, incarnation, LogId(random.random())))
     }
 
     fn new(

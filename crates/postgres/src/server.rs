@@ -43,7 +43,7 @@ const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SourceOptions {
-    /// Application directory, with queries.sql; it is deployed when it has been edited
+    /// Application directory, with queries.sql; deployed only if the log has no application
     #[arg(long, env = "LIVEJOIN_APP", value_name = "DIR")]
     pub app: PathBuf,
 

@@ -1,50 +1,36 @@
-//! Compiles the successor of the log's application, from a request or from the primary's application directory.
+//! Compiles the first application of a log from the primary's directory, and each later one from a request.
 //!
-//! [`ApplicationDirectory`] decides whether the directory is deployed.
-
-use std::collections::BTreeSet;
+//! Nothing tells an edited directory from an outdated one, so a directory never replaces an application.
 
 use livejoin_data::Schema;
-use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource};
+use livejoin_sql::{Application, ApplicationSource};
 
 use crate::ApiError;
 
 pub(crate) struct Directory {
-    files: ApplicationDirectory,
+    source: ApplicationSource,
     /// Why the directory could not be deployed. It is not tried again.
     error: Option<ApiError>,
 }
 
 impl Directory {
-    pub fn new(source: ApplicationSource, writer_name: String) -> Self {
-        Self { files: ApplicationDirectory::new(source, writer_name), error: None }
+    pub fn new(source: ApplicationSource) -> Self {
+        Self { source, error: None }
     }
 
-    pub fn get_checksum(&self) -> u64 {
-        self.files.get_checksum()
-    }
-
-    /// Returns why the directory could not be deployed, until a later deploy supersedes it.
+    /// Returns why the directory could not be deployed, while the log has no application.
     pub fn find_error(&self, current: Option<&Application>) -> Option<&ApiError> {
-        self.error.as_ref().filter(|_| self.is_edit(current))
-    }
-
-    fn is_edit(&self, current: Option<&Application>) -> bool {
-        current.is_none_or(|current| self.files.is_edit(&current.writer_state.deploy_history))
-    }
-
-    pub fn get_files_mut(&mut self) -> &mut ApplicationDirectory {
-        &mut self.files
+        self.error.as_ref().filter(|_| current.is_none())
     }
 
     pub fn log_mismatch(&self, current: &Application) {
-        if let Some(message) = self.files.explain_mismatch(&current.writer_state.deploy_history) {
+        if let Some(message) = current.explain_mismatch(&self.source) {
             tracing::warn!(message);
         }
     }
 
     pub fn needs_deploy(&self, current: Option<&Application>) -> bool {
-        self.error.is_none() && self.is_edit(current)
+        self.error.is_none() && current.is_none()
     }
 
     /// A restore writes the application last. Deploying the directory over its rows would serve a part of the backup.
@@ -54,46 +40,19 @@ impl Directory {
         self.error = Some(ApiError::InvalidApplication(message.to_owned()));
     }
 
-    /// Returns the successor of `current`, or logs why the directory is not a valid one.
-    pub fn compile_application(
-        &mut self,
-        current: Option<&Application>,
-        reported_checksums: &BTreeSet<u64>,
-    ) -> Option<Application> {
-        let guard_check = current.map_or(Ok(()), |current| self.files.check_guards(current));
-        let compile_files = |()| compile_source(self.files.get_source(), &[], current);
-        match guard_check.map_err(ApiError::InvalidApplication).and_then(compile_files) {
-            Ok(mut application) => {
-                let history = &mut application.writer_state.deploy_history;
-                *history = self.files.record_directory_deploy(history, reported_checksums);
-                Some(application)
-            }
-            Err(error) => {
-                tracing::error!(%error, "cannot deploy the application directory; the log's application stays in use");
-                self.error = Some(error);
-                None
-            }
-        }
-    }
-
-    /// Returns the successor of `current` for a deploy through the API.
-    pub fn compile_request(
-        &self,
-        source: &ApplicationSource,
-        allowed_drops: &[String],
-        current: Option<&Application>,
-        reported_checksums: &BTreeSet<u64>,
-    ) -> Result<Application, ApiError> {
-        let mut application = compile_source(source, allowed_drops, current)?;
-        let history = &mut application.writer_state.deploy_history;
-        *history = self.files.record_deploy(history, source, reported_checksums);
-        Ok(application)
+    /// Returns the log's first application, or logs why the directory is not a valid one.
+    pub fn compile_application(&mut self) -> Option<Application> {
+        let record_error = |error: ApiError| {
+            tracing::error!(%error, "cannot deploy the application directory");
+            self.error = Some(error);
+        };
+        compile_source(&self.source, &[], None).map_err(record_error).ok()
     }
 }
 
 /// Compiles the successor of `current`, which keeps its writer state. Fails if it lacks a stored table or column
 /// that `allowed_drops` does not name.
-fn compile_source(
+pub(crate) fn compile_source(
     source: &ApplicationSource,
     allowed_drops: &[String],
     current: Option<&Application>,

@@ -41,18 +41,6 @@ pub struct PartHolder {
     pub leadership_id: Option<u64>,
 }
 
-/// What a writer tells the other writers of its log. The servers relay it, and store the fields about the directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriterReport {
-    pub writer_name: String,
-    /// Of the application directory that the writer was started with.
-    pub directory_checksum: u64,
-    /// Whether a later deploy could not supersede that directory, because it had not been reported yet.
-    pub is_directory_outdated: bool,
-    /// The newest timeline of a failover whose caller is known to have got its result, or 0.
-    pub answered_timeline: u32,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriterRequest {
     /// Sent to the leader. Answered by `EpochGranted`, `EpochRefused` or `NotLeader`. A writer whose `writer_name`
@@ -91,8 +79,6 @@ pub enum WriterRequest {
     /// encoding has the XXH3 hash `application_checksum` nor any later one has them. A server with another application
     /// ignores it, and a restart forgets it, so the writer repeats it. It has no answer.
     DropTables { application_checksum: u64, tables: Vec<TableId> },
-    /// Precedes each `AcquireEpoch` and `Heartbeat`. Answered by `Reports` if they have changed since this link's last ones.
-    Report(WriterReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,8 +140,6 @@ pub enum WriterResponse {
         leader_index: usize,
     },
     Identity(LogIdentity),
-    /// The newest report of each writer. Any change also precedes `EpochGranted`.
-    Reports(Vec<WriterReport>),
     /// The disk lacks the space for some `StoreParts`. The server drops those and all later ones of this link, and closes the
     /// link once they would fit.
     PartsDropped,

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
 use crate::collation_names::define_system_collations;
-use crate::deploy_history::DeployHistory;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
 use crate::guard::{apply_guard, check_guard_form};
 use crate::query::Query;
@@ -47,8 +46,9 @@ pub struct Application {
 /// unused here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriterState {
-    #[serde(flatten)]
-    pub deploy_history: DeployHistory,
+    /// Only earlier releases store it. See [`Application::is_from_postgres`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_checksum: Option<u64>,
     /// The files that a PostgreSQL source compiles again whenever the catalog changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<ApplicationSource>,
@@ -238,6 +238,19 @@ impl Application {
 
     pub fn get_schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    /// Returns whether a PostgreSQL source deployed this application. That of the first release stored no settings, and
+    /// 0 as the checksum of its directory.
+    pub fn is_from_postgres(&self) -> bool {
+        self.schema.settings.is_from_database || self.writer_state.directory_checksum == Some(0)
+    }
+
+    /// Returns a message for the operator if `directory`, which a writer has not deployed, has other queries.
+    pub fn explain_mismatch(&self, directory: &ApplicationSource) -> Option<&'static str> {
+        (strip_byte_order_mark(&directory.queries_sql) != self.queries_sql).then_some(
+            "--app has other queries than the log, whose queries stay in use; `livejoin deploy` replaces them",
+        )
     }
 
     pub fn get_queries_sql(&self) -> &str {

@@ -8,7 +8,6 @@ mod annotation;
 mod application;
 mod binder;
 mod collation_names;
-mod deploy_history;
 mod error;
 mod explain;
 mod fingerprint;
@@ -40,7 +39,6 @@ mod upstream_text;
 mod window;
 
 pub use application::{Application, DecodeError, FailoverIntent, RefusedQuery, UnknownQuery, WriterState};
-pub use deploy_history::{ApplicationDirectory, DeployHistory};
 pub use error::CompileError;
 pub use join_keys::{JoinKey, KeyedJoin};
 pub use pages::PagedScan;

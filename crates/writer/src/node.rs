@@ -12,7 +12,6 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
-use livejoin_sql::ApplicationDirectory;
 use serde_json::json;
 
 use crate::{LogWriter, Replica, WriterEvent};
@@ -77,23 +76,8 @@ impl WriterNode {
         }
     }
 
-    /// Passes the time, the log's application and the reports to `directory`. Must follow each message and precede each poll.
-    pub fn update_directory(&mut self, environment: &dyn Environment, directory: &mut ApplicationDirectory) {
-        directory.set_time(environment.get_time(), environment.get_unix_time_us());
-        if self.replica.get_followed_head().is_some() {
-            let application = self.replica.get_application().map(AsRef::as_ref);
-            directory.observe_application(application, self.writer.get_reported_checksums());
-        }
-        directory.is_outdated = self.writer.merge_outdated_flag(directory.is_outdated);
-    }
-
     pub fn poll_event(&mut self) -> Option<NodeEvent> {
         self.events.pop_front()
-    }
-
-    /// Returns when the node first could request the epoch, or `None` until the replica has been loaded once.
-    pub fn get_candidacy_time(&self) -> Option<Instant> {
-        self.candidacy_at
     }
 
     /// Stops requesting the epoch.

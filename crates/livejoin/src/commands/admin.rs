@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
 use serde_json::json;
 
@@ -59,18 +60,28 @@ pub async fn run_deploy(options: DeployOptions) -> anyhow::Result<()> {
     if !primary.follows_postgres {
         source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
     }
+    let version = deploy_files(&primary, &source, &options.allowed_drops).await?;
+    println!("Deployed at version {version} on {}.", primary.url);
+    Ok(())
+}
+
+/// Deploys `source`, and waits for the gateways to serve it.
+pub(super) async fn deploy_files(
+    primary: &ActivePrimary,
+    source: &ApplicationSource,
+    allowed_drops: &[String],
+) -> anyhow::Result<Version> {
     let body = json!({
         "schema": source.schema_sql,
         "queries": source.queries_sql,
         "configuration": source.config_toml,
-        "drop": options.allowed_drops,
+        "drop": allowed_drops,
     });
     let version = primary.post_request("admin/deploy", body).await?;
     if let Err(error) = primary.wait_for_gateways(version).await {
         eprintln!("warning: a gateway may still serve the previous queries: {error:#}");
     }
-    println!("Deployed at version {version} on {}.", primary.url);
-    Ok(())
+    Ok(version)
 }
 
 pub async fn run_rewind(options: RewindOptions) -> anyhow::Result<()> {

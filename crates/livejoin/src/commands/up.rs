@@ -1,19 +1,45 @@
 //! `livejoin up`.
 
+use std::fs;
 use std::path::Path;
 
+use anyhow::Context;
 use livejoin_runtime::wait_for_termination;
+use livejoin_sql::ApplicationSource;
 
-use crate::local::{ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME};
+use super::admin::deploy_files;
+use super::connection::Connection;
+use super::primary_client::find_active_primary;
+use crate::local::{
+    ADMIN_TOKEN_VARIABLE, ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME,
+    read_secret,
+};
 use crate::logging::{LogFormat, LoggingOptions};
+
+/// In the data directory: the files that `--app` had when `up` last deployed it. Only other files are an edit, so a
+/// restart does not undo a `livejoin deploy`.
+const APPLICATION_FILE_NAME: &str = "application.json";
 
 pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyhow::Result<()> {
     let has_deployed_files = options.data_directory.join(DEPLOY_MARKER_FILE_NAME).exists();
-    options.upstream.check_before_start(&options.app_directory, has_deployed_files).await?;
+    let source = ApplicationSource::read_with_optional_schema(&options.app_directory);
+    let is_edit = source.as_ref().map_or(true, |source| differs_from_record(&options.data_directory, source));
+    // A stored query that this release refuses must not keep the cluster from starting.
+    if !has_deployed_files || is_edit || options.upstream.postgres.is_some() {
+        options.upstream.check_before_start(&options.app_directory, has_deployed_files).await?;
+    }
+    let source = source?;
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(options, logging, None)?;
     let supervise_cluster = async {
-        cluster.wait_until_ready().await?;
+        // A new log gets its first application from a writer, even if this start is interrupted.
+        if !options.data_directory.join(APPLICATION_FILE_NAME).exists() {
+            record_files(&options.data_directory, &source)?;
+        }
+        let primary_urls = cluster.get_manifest().primary_urls.clone();
+        let deploy =
+            async { if is_edit { deploy_edit(&options.data_directory, primary_urls, &source).await } else { Ok(()) } };
+        cluster.wait_until_ready(deploy).await?;
         match logging.log_format {
             LogFormat::Text => eprintln!("{}", format_summary(cluster.get_manifest(), &options.data_directory)),
             LogFormat::Json => tracing::info!(gateway_urls = ?cluster.get_manifest().gateway_urls, "cluster is ready"),
@@ -26,6 +52,37 @@ pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyho
         result = supervise_cluster => result,
     };
     result.and(cluster.stop().await)
+}
+
+fn differs_from_record(data_directory: &Path, source: &ApplicationSource) -> bool {
+    let record = fs::read(data_directory.join(APPLICATION_FILE_NAME));
+    record.is_ok_and(|json| serde_json::from_slice(&json).ok().as_ref() != Some(source))
+}
+
+/// After a refusal, the cluster keeps running.
+async fn deploy_edit(
+    data_directory: &Path,
+    primary_urls: Vec<String>,
+    source: &ApplicationSource,
+) -> anyhow::Result<()> {
+    let connection = Connection {
+        client: reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?,
+        urls: primary_urls,
+        admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)?,
+    };
+    let deploy = async { deploy_files(&find_active_primary(&connection).await?, source, &[]).await };
+    match deploy.await {
+        Ok(_) => record_files(data_directory, source),
+        Err(error) => {
+            tracing::error!("cannot deploy the application directory; the log's application stays in use: {error:#}");
+            Ok(())
+        }
+    }
+}
+
+fn record_files(data_directory: &Path, source: &ApplicationSource) -> anyhow::Result<()> {
+    let path = data_directory.join(APPLICATION_FILE_NAME);
+    fs::write(&path, serde_json::to_vec(source)?).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn format_summary(manifest: &Manifest, data_directory: &Path) -> String {

@@ -72,11 +72,17 @@ impl LocalCluster {
         &self.manifest
     }
 
-    /// Waits for every node's `/readyz`, then writes the manifest. Fails if a node exits with an error before that,
-    /// since a restart does not cure a wrong option or an unreadable data directory.
-    pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+    /// Waits for every node's `/readyz` and then for `final_step`, and writes the manifest. Fails if a node exits with an
+    /// error before that, since a restart does not cure a wrong option or an unreadable data directory.
+    pub async fn wait_until_ready(
+        &mut self,
+        final_step: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
         let nodes = self.manifest.nodes.clone();
-        let readiness = wait_for_readiness(&nodes);
+        let readiness = async {
+            wait_for_readiness(&nodes).await?;
+            final_step.await
+        };
         tokio::pin!(readiness);
         loop {
             tokio::select! {

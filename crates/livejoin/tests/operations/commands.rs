@@ -4,7 +4,7 @@ use livejoin_progress::Version;
 use rustix::process::Signal;
 
 use crate::backup::{commit_note, get_version};
-use crate::cluster::{Cluster, SCHEMA, wait_until};
+use crate::cluster::{Cluster, wait_until};
 use crate::run_test;
 
 #[test]
@@ -43,18 +43,24 @@ fn discard_nothing_more_when_a_command_is_repeated() {
 }
 
 #[test]
-fn clear_the_directory_error_after_the_deploy_that_it_names() {
+fn report_a_refused_query_of_the_directory_only_while_the_log_is_empty() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;
-        std::fs::write(cluster.get_path("schema.sql"), SCHEMA.replace(");", ", body text);")).unwrap();
-        cluster.start_nodes(&["primary-0"]).await;
-        cluster.stop_node("primary-0", Signal::TERM).await;
-        std::fs::write(cluster.get_path("schema.sql"), SCHEMA).unwrap();
-        cluster.start_nodes(&["primary-0"]).await;
-        let get_error = async || cluster.get_json("primary-0", "/v1/node").await["status"]["directory_error"].take();
-        wait_until("the primary refuses the directory", async || get_error().await.is_string()).await;
-        cluster.run_command("deploy --app=. --drop=notes.body").await.unwrap();
-        assert_eq!(get_error().await, serde_json::Value::Null);
+        let queries_path = cluster.get_path("queries.sql");
+        let write_query =
+            |column| std::fs::write(&queries_path, format!("-- name: notes\nSELECT {column} FROM notes")).unwrap();
+        let get_status = async |cluster: &Cluster| cluster.get_json("primary-0", "/v1/node").await["status"].take();
+        write_query("absent");
+        cluster.spawn_node("primary-0");
+        let has_error = async || cluster.read_logs().contains("cannot deploy the application directory");
+        wait_until("the primary refuses the directory", has_error).await;
+        assert!(get_status(&cluster).await["directory_error"].is_string());
+        for column in ["id", "absent"] {
+            cluster.stop_node("primary-0", Signal::KILL).await;
+            write_query(column);
+            cluster.start_nodes(&["primary-0"]).await;
+            assert!(get_status(&cluster).await["directory_error"].is_null());
+        }
     });
 }
 

@@ -47,13 +47,18 @@ fn reconnect_while_a_table_with_a_read_generated_column_is_locked() {
 }
 
 fn check_pending_deploy(setup_sql: &str, prices_sql: &str) {
+    let mut process = None;
     check_delivery_beside_lock(setup_sql, prices_sql, |Script { cluster, .. }| {
-        cluster.kill_source(|| write_query(&cluster.get_path(""), &build_queries(prices_sql)));
+        write_query(&cluster.get_path(""), &build_queries(prices_sql));
+        process =
+            Some(crate::cluster::create_command(&cluster.get_path("")).args(["deploy", "--app=."]).spawn().unwrap());
+        cluster.wait_for_log_message("a deploy is pending");
     });
+    process.unwrap().wait().unwrap();
 }
 
 #[test]
-fn start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads() {
+fn deliver_beside_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads() {
     check_pending_deploy(
         "CREATE FUNCTION reverse(varchar) RETURNS text RETURN ''",
         "SELECT -gross AS gross FROM prices",
@@ -61,7 +66,7 @@ fn start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overlo
 }
 
 #[test]
-fn start_with_a_pending_deploy_that_reads_a_further_generated_column_of_a_locked_table() {
+fn deliver_beside_a_pending_deploy_that_reads_a_further_generated_column_of_a_locked_table() {
     check_pending_deploy("", "SELECT doubled FROM prices");
 }
 

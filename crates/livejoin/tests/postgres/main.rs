@@ -6,7 +6,7 @@ mod cluster;
 mod collations;
 mod connection_strings;
 mod database;
-mod deploy_history;
+mod deploys;
 mod expected_failures;
 mod faults;
 mod freshness;

@@ -416,18 +416,3 @@ fn fail_only_the_query_that_no_longer_compiles_and_wait_for_a_table_that_cannot_
     migration.script.check_copied(&["ALTER TABLE items REPLICA IDENTITY DEFAULT"]);
     migration.check_results();
 }
-
-#[test]
-fn keep_the_deployed_queries_until_an_edited_directory_compiles() {
-    let mut migration = Migration::start("", QUERY, &[]);
-    let added_sql = "SELECT later FROM items ORDER BY id";
-    let cluster = &migration.script.cluster;
-    write_query(&cluster.get_path(""), &join_queries(QUERY, Some(added_sql)));
-    send_signal(&cluster.wait_for_source("streaming"), Signal::KILL);
-    cluster.wait_for_log_message("cannot deploy the application directory");
-    migration.script.check_followed("UPDATE items SET amount = 0");
-    migration.script.commit_transaction("ALTER TABLE items ADD later integer DEFAULT 1");
-    migration.check_added_query(added_sql);
-    assert_eq!(migration.script.recorder.get_reset_count(), 0);
-    migration.check_results();
-}

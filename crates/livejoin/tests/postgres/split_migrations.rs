@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, write_query};
+use crate::cluster::{Cluster, SMALL_CLUSTER};
 use crate::database::{Database, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
@@ -49,15 +49,6 @@ fn keep_a_subscription_through_a_migration_in_two_transactions() {
 #[test]
 fn keep_a_subscription_if_the_source_restarts_between_drop_and_create() {
     check_subscription_is_kept(drop_notes_during_restart);
-}
-
-#[test]
-fn keep_a_subscription_between_drop_and_create_while_a_deploy_is_pending() {
-    check_subscription_is_kept(|script| {
-        script.cluster.kill_source(|| write_query(&script.cluster.get_path(""), "SELECT id FROM absent"));
-        script.cluster.wait_for_log_message("cannot deploy the application directory");
-        script.database.execute("DROP TABLE notes");
-    });
 }
 
 #[test]

@@ -26,14 +26,15 @@ fn wait_for_unreadiness(cluster: &Cluster, node: &Value, expected_cause: &str) {
 }
 
 #[test]
-fn report_a_standby_whose_queries_do_not_compile_and_keep_the_deployed_ones() {
+fn take_over_with_a_directory_whose_queries_do_not_compile() {
     let database = Database::start(SCHEMA);
     let cluster = Cluster::start(&database.server.get_url(), QUERY, TWO_SOURCES);
     let recorder = Recorder::start(&cluster);
     let standby = cluster.wait_for_source("standby");
     fs::write(cluster.get_path("queries.sql"), "-- name: result\nSELECT absent_column FROM items;").unwrap();
     send_signal(&standby, Signal::KILL);
-    wait_for_unreadiness(&cluster, &standby, "absent_column");
+    cluster.wait_until("the standby has restarted", || cluster.wait_for_source("standby")["pid"] != standby["pid"]);
+    cluster.wait_for_readiness();
 
     // Whichever source takes over now has the broken directory.
     let active = cluster.wait_for_source("streaming");

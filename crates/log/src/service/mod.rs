@@ -14,7 +14,6 @@ mod reads;
 mod repair;
 mod retention;
 mod subscriptions;
-mod writer_reports;
 mod writers;
 
 pub use admission::Admission;
@@ -26,5 +25,4 @@ pub use read_tasks::{FetchTask, ReadTask};
 pub use reads::Reads;
 pub use repair::Repair;
 pub use retention::Retention;
-pub use writer_reports::WriterReports;
 pub use writers::Writers;

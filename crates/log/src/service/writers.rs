@@ -13,7 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, PartSource, RETRY_RESPONSE};
-use super::writer_reports::WriterReports;
 use crate::consensus::{Command, Waiter, is_fork_early};
 use crate::replica::Replica;
 use crate::storage::{Event, Sequence};
@@ -41,8 +40,6 @@ struct WriterLink {
     awaited_epoch: Option<u64>,
     /// The size of the first batch of parts that did not fit on the disk. It and all later ones were dropped.
     dropped_bytes: Option<usize>,
-    /// For `WriterReports::send_changes`. Present once the writer has sent a report.
-    sent_change_count: Option<u64>,
 }
 
 struct StoredBatch {
@@ -54,7 +51,6 @@ struct StoredBatch {
 pub struct Writers {
     new_log_id: LogId,
     links: BTreeMap<LinkId, WriterLink>,
-    pub reports: WriterReports,
     leader: Option<Leader>,
     deferred_requests: Vec<(LinkId, WriterRequest)>,
     /// Each batch with the sequence at which its parts are durable.
@@ -107,7 +103,6 @@ impl Writers {
         Self {
             new_log_id,
             links: BTreeMap::new(),
-            reports: WriterReports::default(),
             leader: None,
             deferred_requests: Vec::new(),
             unsent_acknowledgements: VecDeque::new(),
@@ -147,12 +142,6 @@ impl Writers {
             }
             WriterRequest::DropTables { application_checksum, tables } => {
                 return drop_tables(replica, *application_checksum, tables);
-            }
-            WriterRequest::Report(report) => {
-                self.reports.add_report(report.clone());
-                self.reports.store_checksums(&replica.storage);
-                let sent_change_count = self.links.entry(link).or_default().sent_change_count.get_or_insert(0);
-                return self.reports.send_changes(environment, link, sent_change_count);
             }
             WriterRequest::AcquireEpoch { .. } => None,
             WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
@@ -214,10 +203,7 @@ impl Writers {
                 return self.store_parts(environment, replica, link, epoch, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
-            WriterRequest::RenewLease { .. }
-            | WriterRequest::ExpectLog(_)
-            | WriterRequest::DropTables { .. }
-            | WriterRequest::Report(_) => None,
+            WriterRequest::RenewLease { .. } | WriterRequest::ExpectLog(_) | WriterRequest::DropTables { .. } => None,
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -460,9 +446,6 @@ impl Writers {
             if writer.awaited_epoch.take_if(|awaited| *awaited == epoch).is_some() {
                 let state = applied.build_log_state(&replica.config.topology).expect("the log precedes its epochs");
                 writer.epoch = Some(epoch);
-                if let Some(sent_change_count) = &mut writer.sent_change_count {
-                    self.reports.send_changes(environment, *link, sent_change_count);
-                }
                 environment.send_message(*link, WriterResponse::EpochGranted { epoch, state }.into());
             } else if writer.epoch.take_if(|old_epoch| *old_epoch < epoch).is_some() {
                 environment.send_message(*link, WriterResponse::Fenced { epoch }.into());

@@ -1,30 +1,21 @@
 //! Which application files are deployed, and which are to replace them.
 //!
-//! The log's application holds the files, so a deploy survives restarts, failovers and forks. [`ApplicationDirectory`]
-//! decides whether a source deploys its directory.
+//! The log's application holds the files, so a deploy survives restarts, failovers and forks. A source deploys its
+//! directory only into a log without an application.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use livejoin_data::TableId;
 use livejoin_progress::{ProtocolVersion, Version};
-use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
+use livejoin_sql::{Application, ApplicationSource, WriterState};
 
 use crate::generated::KnownExpressions;
 use crate::revision::TableRevision;
 
-#[derive(Clone, Debug)]
-struct DeployedFiles {
-    history: DeployHistory,
-    source: ApplicationSource,
-}
-
 /// Identifies a deploy within one activation of the source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeployId(u64);
-
-const DIRECTORY_DEPLOY_ID: DeployId = DeployId(0);
 
 /// The files that a session compiles.
 pub(crate) struct Sources {
@@ -41,12 +32,9 @@ pub(crate) struct Sources {
 }
 
 pub(super) struct Deployment {
-    directory: ApplicationDirectory,
-    deployed: DeployedFiles,
-    /// Whether `deployed` is the directory, and the log does not have it yet.
-    is_directory_unstored: bool,
+    deployed: ApplicationSource,
     /// Oldest first. Only the last one proceeds, and it replaces the others only if it succeeds.
-    pending: Vec<(DeployId, DeployedFiles)>,
+    pending: Vec<(DeployId, ApplicationSource)>,
     /// The deploy that has replaced `deployed` since the last commit.
     promoted_id: Option<DeployId>,
     /// The ends of the deploys that were requested through the API, until they are fetched.
@@ -56,57 +44,29 @@ pub(super) struct Deployment {
     requested_cluster_version: ProtocolVersion,
     /// Whether the session has to compile the files again.
     pub has_new_sources: bool,
-    /// Why the directory cannot be deployed. The session keeps trying, unless the directory lacks a deployed guard.
-    pub directory_error: Option<String>,
 }
 
 impl Deployment {
-    /// `current` is the log's application, which lacks the files if the first release stored it.
-    pub fn restore(
-        current: Option<&Application>,
-        directory: &ApplicationDirectory,
-        reported_checksums: &BTreeSet<u64>,
-    ) -> Self {
-        let state = current.map(|current| current.writer_state.clone()).unwrap_or_default();
-        let history = directory.record_directory_deploy(&state.deploy_history, reported_checksums);
-        let directory_files = DeployedFiles { history, source: directory.get_source().clone() };
-        let is_edited = state.source.is_none() || directory.is_edit(&state.deploy_history);
-        if let Some(message) = directory.explain_mismatch(&state.deploy_history).filter(|_| !is_edited) {
+    /// `current` is the log's application.
+    pub fn restore(current: Option<&Application>, directory: &ApplicationSource) -> Self {
+        if let Some(message) = current.and_then(|current| current.explain_mismatch(directory)) {
             tracing::warn!(message);
         }
-        let directory_error = current.filter(|_| is_edited).and_then(|current| directory.check_guards(current).err());
-        if let Some(error) = &directory_error {
-            tracing::error!(error, "cannot deploy the application directory; the log's application stays in use");
-        }
-        let stored_source = state.source.or_else(|| {
-            let queries_sql = current.filter(|_| directory_error.is_some())?.get_queries_sql().to_owned();
-            Some(ApplicationSource { queries_sql, ..directory.get_source().clone() })
-        });
-        let stored = stored_source.map(|source| DeployedFiles { history: state.deploy_history, source });
-        let is_pending = stored.is_some() && is_edited && directory_error.is_none();
         Self {
-            directory: directory.clone(),
-            is_directory_unstored: stored.is_none(),
-            deployed: stored.unwrap_or_else(|| directory_files.clone()),
-            pending: Vec::from_iter(is_pending.then_some((DIRECTORY_DEPLOY_ID, directory_files))),
+            deployed: current.map_or_else(|| directory.clone(), |current| get_deployed_files(current, directory)),
+            pending: Vec::new(),
             promoted_id: None,
             outcomes: BTreeMap::new(),
-            last_id: DIRECTORY_DEPLOY_ID,
-            requested_cluster_version: 0,
+            last_id: DeployId(0),
             has_new_sources: false,
-            directory_error,
+            requested_cluster_version: 0,
         }
-    }
-
-    /// See [`ApplicationDirectory::set_time`].
-    pub fn set_time(&mut self, now: Instant, unix_time_us: u64) {
-        self.directory.set_time(now, unix_time_us);
     }
 
     pub fn get_sources(&self, is_first_deploy: bool) -> Sources {
-        let target = self.pending.last().map(|(id, files)| (*id, files.source.clone()));
+        let target = self.pending.last().cloned();
         Sources {
-            current: self.deployed.source.clone(),
+            current: self.deployed.clone(),
             target,
             is_first_deploy,
             is_target_accepted: false,
@@ -119,16 +79,11 @@ impl Deployment {
         self.pending.last().map(|(id, _)| *id)
     }
 
-    /// Returns whether the directory compiles and is not yet deployed.
-    pub fn is_deploying_directory(&self) -> bool {
-        [self.get_pending_id(), self.promoted_id].contains(&Some(DIRECTORY_DEPLOY_ID)) && self.directory_error.is_none()
-    }
-
     /// Suspends the pending deploy until this one has ended.
-    pub fn request_deploy(&mut self, source: ApplicationSource, reported_checksums: &BTreeSet<u64>) -> DeployId {
-        let history = self.directory.record_deploy(&self.deployed.history, &source, reported_checksums);
+    pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
+        tracing::info!("a deploy is pending");
         self.last_id.0 += 1;
-        self.pending.push((self.last_id, DeployedFiles { history, source }));
+        self.pending.push((self.last_id, source));
         self.has_new_sources = true;
         self.last_id
     }
@@ -144,57 +99,31 @@ impl Deployment {
         }
     }
 
-    /// Notes that the pending deploy compiles.
-    pub fn accept_pending(&mut self) {
-        if self.get_pending_id() == Some(DIRECTORY_DEPLOY_ID) {
-            self.directory_error = None;
-        }
-    }
-
     pub fn fail_deploy(&mut self, error: String) {
-        match self.get_pending_id() {
-            Some(DIRECTORY_DEPLOY_ID) if self.directory_error.as_ref() != Some(&error) => {
-                tracing::error!(error, "cannot deploy the application directory; the log's application stays in use");
-                self.directory_error = Some(error);
-            }
-            Some(DIRECTORY_DEPLOY_ID) | None => {}
-            Some(id) => {
-                self.outcomes.insert(id, Err(error));
-                self.pending.pop();
-                self.has_new_sources = true;
-            }
+        if let Some((id, _)) = self.pending.pop() {
+            self.outcomes.insert(id, Err(error));
+            self.has_new_sources = true;
         }
     }
 
     /// Makes the pending files the deployed ones.
     pub fn promote_pending(&mut self) {
         let (id, files) = self.pending.pop().expect("a deploy is pending");
-        for (replaced_id, _) in self.pending.drain(..).filter(|(id, _)| *id != DIRECTORY_DEPLOY_ID) {
+        for (replaced_id, _) in self.pending.drain(..) {
             self.outcomes.insert(replaced_id, Err("a later deploy has replaced this one".to_owned()));
         }
         self.deployed = files;
-        self.is_directory_unstored = id == DIRECTORY_DEPLOY_ID;
         self.promoted_id = Some(id);
-        self.directory_error = None;
     }
 
     /// Returns what the next deployed application has to store.
     pub fn build_writer_state(&self) -> WriterState {
-        let DeployedFiles { history, source } = self.deployed.clone();
-        WriterState { deploy_history: history, source: Some(source), ..WriterState::default() }
-    }
-
-    /// As `build_writer_state`, for an application that is added to the log now.
-    pub fn finalize_writer_state(&mut self) -> WriterState {
-        if std::mem::take(&mut self.is_directory_unstored) {
-            self.directory.update_deploy_age(&mut self.deployed.history);
-        }
-        self.build_writer_state()
+        WriterState { source: Some(self.deployed.clone()), ..WriterState::default() }
     }
 
     /// Ends the promoted deploy, if there is one, with the commit at `version`. Its application must precede that.
     pub fn finish_deploy(&mut self, version: Version) {
-        if let Some(id) = self.promoted_id.take().filter(|id| *id != DIRECTORY_DEPLOY_ID) {
+        if let Some(id) = self.promoted_id.take() {
             self.outcomes.insert(id, Ok(version));
         }
     }
@@ -206,101 +135,48 @@ impl Deployment {
     }
 }
 
+/// Returns the files of `application`. The first release stored only the queries, so `directory` supplies its other files.
+pub(super) fn get_deployed_files(application: &Application, directory: &ApplicationSource) -> ApplicationSource {
+    let build_files =
+        || ApplicationSource { queries_sql: application.get_queries_sql().to_owned(), ..directory.clone() };
+    application.writer_state.source.clone().unwrap_or_else(build_files)
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    const GUARDED_QUERIES: &str = "-- name: item\n-- allow: has_item\nSELECT id FROM items WHERE id = :id;\n\
-        -- name: has_item\nSELECT 1 FROM items WHERE id = :id";
-
-    fn create_source(queries_sql: &str) -> ApplicationSource {
-        let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY)".to_owned();
-        ApplicationSource { schema_sql, queries_sql: queries_sql.to_owned(), config_toml: None }
-    }
-
     fn create_release(release: u32) -> ApplicationSource {
-        create_source(&format!("-- name: items\nSELECT id, {release} AS release FROM items"))
-    }
-
-    fn start_writer(source: ApplicationSource, current: Option<&Application>, now: Instant) -> ApplicationDirectory {
-        let mut directory = ApplicationDirectory::new(source, "source".to_owned());
-        directory.set_time(now, 0);
-        directory.observe_application(current, &BTreeSet::new());
-        directory
-    }
-
-    fn activate_writer(source: ApplicationSource, current: Option<&Application>, now: Instant) -> Deployment {
-        Deployment::restore(current, &start_writer(source, current, now), &BTreeSet::new())
-    }
-
-    fn store_application(deployment: &mut Deployment) -> Application {
-        let mut application = Application::compile(&deployment.get_sources(false).current, None).unwrap();
-        application.writer_state = deployment.finalize_writer_state();
-        application
+        ApplicationSource { queries_sql: format!("-- name: release\nSELECT {release}"), ..ApplicationSource::default() }
     }
 
     #[test]
-    fn keep_a_guard_that_the_first_release_has_stored() {
-        let now = Instant::now();
-        let current = Application::compile(&create_source(GUARDED_QUERIES), None).unwrap();
-        let unguarded_source = create_source(&GUARDED_QUERIES.replace("-- allow: has_item\n", ""));
-        let mut deployment = activate_writer(unguarded_source, Some(&current), now);
-        assert!(deployment.directory_error.is_some() && deployment.get_pending_id().is_none());
-        let stored = store_application(&mut deployment);
-        assert_eq!(stored.get_queries_sql(), GUARDED_QUERIES);
-
-        let deployment = activate_writer(create_source(GUARDED_QUERIES), Some(&stored), now);
-        assert!(deployment.is_deploying_directory());
+    fn keep_the_stored_queries_whatever_the_directory_has() {
+        let mut current = Application::compile(&create_release(2), None).unwrap();
+        for stored_source in [None, Some(create_release(2))] {
+            current.writer_state.source = stored_source;
+            let sources = Deployment::restore(Some(&current), &create_release(1)).get_sources(false);
+            assert_eq!((sources.current, sources.target), (create_release(2), None));
+        }
     }
 
     #[test]
     fn continue_the_earlier_deploys_after_a_refused_one() {
-        let now = Instant::now();
-        let current = store_application(&mut activate_writer(create_release(1), None, now));
-        let mut deployment = activate_writer(create_release(2), Some(&current), now);
-        deployment.fail_deploy("a column is missing".to_owned());
-        let first_id = deployment.request_deploy(create_release(3), &BTreeSet::new());
-        deployment.accept_pending();
-        deployment.request_deploy(create_release(4), &BTreeSet::new());
+        let mut deployment = Deployment::restore(None, &create_release(1));
+        let first_id = deployment.request_deploy(create_release(2));
+        deployment.request_deploy(create_release(3));
         deployment.fail_deploy("invalid".to_owned());
         assert_eq!(deployment.get_pending_id(), Some(first_id));
         assert_eq!(deployment.take_outcome(first_id, Version::INITIAL), None);
-
-        deployment.fail_deploy("permission denied".to_owned());
-        assert_eq!(deployment.get_pending_id(), Some(DIRECTORY_DEPLOY_ID));
-        assert_eq!(deployment.directory_error.as_deref(), Some("a column is missing"));
     }
 
     #[test]
     fn replace_the_earlier_deploys_by_a_successful_one() {
-        let now = Instant::now();
-        let current = store_application(&mut activate_writer(create_release(1), None, now));
-        let mut deployment = activate_writer(create_release(2), Some(&current), now);
-        let first_id = deployment.request_deploy(create_release(3), &BTreeSet::new());
-        deployment.request_deploy(create_release(4), &BTreeSet::new());
+        let mut deployment = Deployment::restore(None, &create_release(1));
+        let first_id = deployment.request_deploy(create_release(2));
+        deployment.request_deploy(create_release(3));
         deployment.promote_pending();
         assert_eq!(deployment.get_pending_id(), None);
         assert!(deployment.take_outcome(first_id, Version::INITIAL).unwrap().is_err());
-    }
-
-    #[test]
-    fn deploy_a_directory_that_was_read_while_an_older_one_waited() {
-        let start_time = Instant::now();
-        let [standby_start_time, deploy_time] = [5, 10].map(|seconds| start_time + Duration::from_secs(seconds));
-        let first_application = store_application(&mut activate_writer(create_release(1), None, start_time));
-        for current in [None, Some(&first_application)] {
-            let mut deployment = activate_writer(create_release(2), current, start_time);
-            let mut standby_directory = start_writer(create_release(3), current, standby_start_time);
-            deployment.set_time(deploy_time, 0);
-            if current.is_some() {
-                deployment.promote_pending();
-            }
-            let stored = store_application(&mut deployment);
-            standby_directory.set_time(deploy_time, 0);
-            standby_directory.observe_application(Some(&stored), &BTreeSet::new());
-            assert!(standby_directory.is_edit(&stored.writer_state.deploy_history));
-        }
     }
 }

@@ -654,7 +654,7 @@ impl Ingest<'_> {
     }
 
     pub(super) fn deploy_application(&mut self, mut application: Application, position: u64) {
-        application.writer_state = self.active.deployment.finalize_writer_state();
+        application.writer_state = self.active.deployment.build_writer_state();
         self.replica.set_initial_time(&mut application, self.environment.get_unix_time_us());
         let version = self.writer.add_deploy(self.environment, position, application.encode().into());
         let tables = application.get_schema().tables.iter();

@@ -76,9 +76,6 @@ impl Ingest<'_> {
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
         let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
-        if target.is_some() {
-            deployment.accept_pending();
-        }
         Mappings { current: sources.current, target }
     }
 
@@ -102,7 +99,7 @@ impl Ingest<'_> {
 
     pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
         self.clear_target();
-        self.active.deployment.request_deploy(source, self.writer.get_reported_checksums())
+        self.active.deployment.request_deploy(source)
     }
 
     pub fn take_deploy_outcome(&mut self, id: DeployId) -> Option<Result<Version, String>> {
@@ -126,8 +123,6 @@ impl Ingest<'_> {
         }
         if is_needed {
             self.active.deployment.fail_deploy(error);
-            // The directory is tried again.
-            self.active.deployment.has_new_sources = true;
             self.clear_target();
         }
     }

@@ -24,7 +24,7 @@ use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
-use livejoin_sql::{ApplicationDirectory, ApplicationSource};
+use livejoin_sql::ApplicationSource;
 use livejoin_writer::{
     LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode,
 };
@@ -78,13 +78,12 @@ pub(crate) struct Source {
     /// Whether this source has offered the epoch to another one since its check began to fail.
     has_offered_epoch: bool,
     handover: Handover,
-    directory: ApplicationDirectory,
     metrics: SourceMetrics,
 }
 
 impl Source {
     pub fn new(config: SourceConfig, metrics: SourceMetrics) -> Self {
-        let mut writer = LogWriter::new(WriterConfig {
+        let writer = LogWriter::new(WriterConfig {
             name: config.name.clone(),
             log_servers: config.log_servers.clone(),
             // The session groups commits.
@@ -94,11 +93,8 @@ impl Source {
         let mut replica = Replica::new(create_reader_config(&config), metrics.reader.clone());
         replica.enable_undo(UNDO_BYTES_MAX);
         config.row_file.iter().for_each(|file| replica.set_row_file(file.clone()));
-        let directory = ApplicationDirectory::new(config.directory.clone(), config.name.clone());
-        writer.enable_reports(directory.get_checksum());
         let node = WriterNode::new(writer, replica, config.standby_delay);
         Self {
-            directory,
             config,
             node,
             active: None,
@@ -124,12 +120,9 @@ impl Source {
     /// Returns the files that this source would run after a takeover, unless they also fail on the active source.
     pub fn find_files_to_check(&self) -> Option<ApplicationSource> {
         let application = self.node.replica.get_application()?;
-        let state = &application.writer_state;
-        if state.source.is_none() || self.directory.is_edit(&state.deploy_history) {
-            return Some(self.directory.get_source().clone());
-        }
         let has_waiting_table = application.get_schema().tables.iter().any(|table| table.wait_reason.is_some());
-        state.source.clone().filter(|_| application.list_refused_queries().is_empty() && !has_waiting_table)
+        (application.list_refused_queries().is_empty() && !has_waiting_table)
+            .then(|| deployment::get_deployed_files(application, &self.config.directory))
     }
 
     /// A standby is ready only while its newest `result` is `Ok`.
@@ -176,13 +169,6 @@ impl Source {
         self.active.iter_mut().for_each(Active::request_marker);
     }
 
-    fn update_directory(&mut self, environment: &dyn Environment) {
-        self.node.update_directory(environment, &mut self.directory);
-        if let Some(active) = &mut self.active {
-            active.deployment.set_time(environment.get_time(), environment.get_unix_time_us());
-        }
-    }
-
     fn handle_node_events(&mut self, environment: &mut dyn Environment) {
         while let Some(event) = self.node.poll_event() {
             match event {
@@ -194,8 +180,7 @@ impl Source {
                 NodeEvent::Activated => {
                     self.generation += 1;
                     let application = self.node.replica.get_application().map(AsRef::as_ref);
-                    let deployment =
-                        Deployment::restore(application, &self.directory, self.node.writer.get_reported_checksums());
+                    let deployment = Deployment::restore(application, &self.config.directory);
                     self.active = Some(Active::restore(&self.node.replica, self.node.writer.get_version(), deployment));
                 }
                 NodeEvent::Deactivated { .. } => {
@@ -282,7 +267,6 @@ impl Node for Source {
             }
             (message, _) => self.node.handle_message(environment, link, message),
         }
-        self.update_directory(environment);
         self.handle_node_events(environment);
     }
 
@@ -294,7 +278,6 @@ impl Node for Source {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        self.update_directory(environment);
         let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
         self.poll_active();
         self.handle_node_events(environment);
@@ -320,9 +303,7 @@ impl Node for Source {
 
     fn is_ready(&self) -> bool {
         let is_standing_by = self.node.replica.is_current() && self.needs_standby_check();
-        let is_deploying = self.active.as_ref().is_some_and(|active| active.deployment.is_deploying_directory());
-        (self.get_streaming_state().is_some() && !is_deploying)
-            || (is_standing_by && self.standby_check == Some(Ok(())))
+        self.get_streaming_state().is_some() || (is_standing_by && self.standby_check == Some(Ok(())))
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
@@ -337,7 +318,7 @@ impl Node for Source {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.node.get_status(self.active.as_ref().map_or("", Active::get_state_name));
         status["error"] = match &self.active {
-            Some(active) => json!(active.last_error.as_ref().or(active.deployment.directory_error.as_ref())),
+            Some(active) => json!(active.last_error),
             None => json!(self.get_standby_error().map(|cause| format!("this standby could not take over: {cause}"))),
         };
         if let Some(error) = self.find_disk_error() {

@@ -13,6 +13,7 @@ use livejoin_protocol::record::LogState;
 use livejoin_sql::Application;
 
 use super::Primary;
+use crate::directory::compile_source;
 use crate::{ApiError, Outcome, Reply, Request};
 
 const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +38,6 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn is_directory_due(&self) -> bool {
         self.directory.needs_deploy(self.node.replica.get_application().map(Arc::as_ref))
-            && !self.get_active().is_directory_postponed
     }
 
     pub(super) fn start_internal_control_work(&mut self, environment: &dyn Environment) {
@@ -54,20 +54,13 @@ impl<Caller> Primary<Caller> {
         }
     }
 
-    pub(super) fn deploy_directory(&mut self, environment: &dyn Environment) {
+    fn deploy_directory(&mut self, environment: &dyn Environment) {
         self.get_active_mut().are_routings_checked = true;
-        let current = self.node.replica.get_application().map(Arc::as_ref);
-        if current.is_none() && self.node.writer.get_version().position > 0 {
+        if self.node.writer.get_version().position > 0 {
             self.directory.refuse_incomplete_restore();
-        } else if let Some(target) =
-            self.directory.compile_application(current, self.node.writer.get_reported_checksums())
-        {
-            match self.prepare_deploy(environment, &target) {
-                Some(application) => _ = self.start_deploy(environment, application),
-                None => self.get_active_mut().is_directory_postponed = true,
-            }
-        } else {
-            self.get_active_mut().are_routings_checked = false;
+        } else if let Some(target) = self.directory.compile_application() {
+            let application = self.prepare_deploy(environment, &target).expect("an empty log needs no backfill");
+            self.start_deploy(environment, application);
         }
     }
 
@@ -77,19 +70,12 @@ impl<Caller> Primary<Caller> {
         let version = self.node.writer.get_version();
         let lag_origin = version.position - queued.skipped_position_count;
         let outcome = match &mut queued.request {
-            Request::Deploy { .. } if self.get_active().is_directory_postponed => {
-                Err(ApiError::Unavailable("the deploy of the application directory is building its routings"))
-            }
             Request::Deploy { .. } if self.queue.postponed_deploy.is_some() => {
                 Err(ApiError::Unavailable("an earlier deploy is building its routings"))
             }
             Request::Deploy { source, allowed_drops } => {
-                let target = self.directory.compile_request(
-                    source,
-                    allowed_drops,
-                    self.node.replica.get_application().map(Arc::as_ref),
-                    self.node.writer.get_reported_checksums(),
-                );
+                let target =
+                    compile_source(source, allowed_drops, self.node.replica.get_application().map(Arc::as_ref));
                 let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
                 else {
                     self.queue.postponed_deploy = Some(queued);

@@ -34,10 +34,6 @@ const UNCOMMITTED_BYTES_MAX: usize = 48 << 20;
 
 const READER_PENDING_BYTES_MAX: usize = 512 << 20;
 
-/// A standby with an edited directory reports ready only after this time, in which it usually becomes active and
-/// deploys the directory. Otherwise another primary is active, and the standby is ready without the deploy.
-const DIRECTORY_DEPLOY_TIMEOUT: Duration = Duration::from_secs(3);
-
 const NO_QUORUM: &str = "the log has no quorum; check that the log servers run, and that their disks are not full";
 const NO_SPACE: &str = "a large transaction does not fit on the disks of the log servers";
 const NOT_CURRENT: &str =
@@ -87,8 +83,6 @@ struct Active {
     are_routings_checked: bool,
     /// A lower bound on the cluster version of the next planned schema.
     requested_cluster_version: ProtocolVersion,
-    /// Whether the deploy of the directory waits for the backfill of its routings.
-    is_directory_postponed: bool,
     barrier: Option<Barrier>,
     is_advance_requested: bool,
     /// Whether the log has made no progress for `PrimaryConfig::quorum_timeout`.
@@ -118,8 +112,7 @@ impl<Caller> Primary<Caller> {
         replica.enable_undo(config.undo_bytes_max);
         let mut writer = LogWriter::new(writer_config);
         writer.set_metrics(metrics.writer.clone());
-        let directory = Directory::new(application, config.name.clone());
-        writer.enable_reports(directory.get_checksum());
+        let directory = Directory::new(application);
         Self {
             node: WriterNode::new(writer, replica, config.standby_delay),
             directory,
@@ -218,7 +211,6 @@ impl<Caller> Primary<Caller> {
                         executor: Executor::new(self.config.seed, environment.get_time()),
                         are_routings_checked: false,
                         requested_cluster_version: 0,
-                        is_directory_postponed: false,
                         barrier: None,
                         is_advance_requested: false,
                         is_stalled: false,
@@ -239,14 +231,10 @@ impl<Caller> Primary<Caller> {
         }
     }
 
-    fn compute_readiness(&self, now: Instant) -> bool {
-        let application = self.node.replica.get_application().map(Arc::as_ref);
-        let is_deployed = !self.directory.needs_deploy(application);
-        let is_deploy_overdue =
-            self.node.get_candidacy_time().is_some_and(|time| now >= time + DIRECTORY_DEPLOY_TIMEOUT);
+    fn compute_readiness(&self) -> bool {
         let is_serving =
             self.active.as_ref().map_or_else(|| self.node.replica.is_current(), |active| !active.is_stalled);
-        is_serving && application.is_some() && (is_deployed || is_deploy_overdue)
+        is_serving && self.node.replica.get_application().is_some()
     }
 
     fn update_metrics(&self) {
@@ -266,7 +254,6 @@ impl<Caller> Primary<Caller> {
 impl<Caller> Node for Primary<Caller> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         self.node.handle_message(environment, link, message);
-        self.node.update_directory(environment, self.directory.get_files_mut());
         self.handle_node_events(environment);
         // A committed deploy or rewind must reach the replica before a later message can end the epoch.
         self.apply_log_progress(environment);
@@ -277,7 +264,6 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        self.node.update_directory(environment, self.directory.get_files_mut());
         if self.is_active() && self.node.writer.has_oversized_record(environment.get_time()) {
             self.queue.fail_requests(NO_SPACE);
             self.node.release_epoch(environment, NO_SPACE);
@@ -301,7 +287,7 @@ impl<Caller> Node for Primary<Caller> {
             self.report_dropped_tables(environment);
         }
         let writer_deadline = self.node.writer.poll(environment);
-        self.is_ready = self.compute_readiness(now);
+        self.is_ready = self.compute_readiness();
         self.update_metrics();
         let deadlines = [standby_deadline, has_more_work.then_some(now)];
         deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)

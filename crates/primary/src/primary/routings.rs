@@ -93,7 +93,7 @@ impl<Caller> Primary<Caller> {
     /// Returns whether `update_routings` is due.
     pub(super) fn needs_routing_update(&self) -> bool {
         let (active, router) = (self.get_active(), self.node.replica.get_router());
-        let has_postponed_deploy = active.is_directory_postponed || self.queue.postponed_deploy.is_some();
+        let has_postponed_deploy = self.queue.postponed_deploy.is_some();
         let is_backfill_over = !router.has_unfinished_backfill();
         !active.are_routings_checked
             || router.is_fan_out_change_due(self.node.replica.get_store())
@@ -102,11 +102,8 @@ impl<Caller> Primary<Caller> {
 
     /// Resumes a postponed deploy, or gives the current application the routings that its queries need.
     pub(super) fn update_routings(&mut self, environment: &dyn Environment) {
-        let active = self.get_active_mut();
-        active.are_routings_checked = true;
-        if std::mem::take(&mut active.is_directory_postponed) {
-            self.deploy_directory(environment);
-        } else if let Some(request) = self.queue.postponed_deploy.take() {
+        self.get_active_mut().are_routings_checked = true;
+        if let Some(request) = self.queue.postponed_deploy.take() {
             self.queue.requests.push_front(request);
             self.start_control_request(environment);
         } else if let Some(current) = self.node.replica.get_application().cloned() {

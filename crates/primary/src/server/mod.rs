@@ -40,7 +40,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct PrimaryOptions {
-    /// Application directory; deployed if the log has no application, or if it was edited since it was last deployed
+    /// Application directory; deployed only if the log has no application
     #[arg(long, env = "LIVEJOIN_APP", value_name = "DIR")]
     pub app: PathBuf,
 
@@ -136,7 +136,9 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
 fn create_config(options: &PrimaryOptions) -> anyhow::Result<PrimaryConfig> {
     let describe_directory = || format!("invalid application directory {}", options.app.display());
     let source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
-    Application::compile(&source, None).with_context(describe_directory)?;
+    // A query that this release refuses must not stop the primary of a log that already has an application.
+    let declarations = ApplicationSource { queries_sql: String::new(), ..source.clone() };
+    Application::compile(&declarations, None).with_context(describe_directory)?;
     Ok(PrimaryConfig {
         commit_interval: options.commit_interval.into(),
         quorum_timeout: options.quorum_timeout.into(),

@@ -7,7 +7,7 @@ use livejoin_writer::FanOutLimits;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
-use crate::cluster::{Cluster, SCHEMA_SQL, SERVER_COUNT, create_application, create_insert, create_update};
+use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
 
 fn create_deploy(schema_sql: &str, allowed_drops: &[&str]) -> Request {
     let allowed_drops = allowed_drops.iter().map(|name| name.to_string()).collect();
@@ -73,28 +73,18 @@ fn change_nothing_after_an_invalid_deploy() {
 }
 
 #[test]
-fn deploy_the_directory_only_if_it_was_edited() {
-    let mut cluster = Cluster::start(3);
+fn deploy_the_directory_only_into_an_empty_log() {
+    let mut cluster = Cluster::start(12);
     cluster.execute_request(create_deploy(SCHEMA_SQL, &[])).unwrap();
+    cluster.config.application = create_application(SCHEMA_SQL, "older");
+    let standby_index = 1 - cluster.wait_for_active();
+    cluster.restart_primary(standby_index);
+    cluster.wait_until_ready();
+    cluster.execute_request(Request::StepDown).unwrap();
+    assert_eq!(cluster.wait_for_active(), standby_index);
+    assert_eq!(get_query_name(&mut cluster), "deployed");
     cluster.restart_primaries();
     assert_eq!(get_query_name(&mut cluster), "deployed");
-    for query_name in ["edited", "original"] {
-        cluster.config.application = create_application(SCHEMA_SQL, query_name);
-        cluster.restart_primaries();
-        assert_eq!(get_query_name(&mut cluster), query_name);
-    }
-}
-
-#[test]
-fn keep_an_edit_when_a_standby_with_the_former_directory_takes_over() {
-    let mut cluster = Cluster::start(4);
-    let primary_index = cluster.wait_for_active();
-    cluster.config.application = create_application(SCHEMA_SQL, "edited");
-    cluster.restart_primary(primary_index);
-    assert_eq!(get_query_name(&mut cluster), "edited");
-    cluster.execute_request(Request::StepDown).unwrap();
-    assert_ne!(cluster.wait_for_active(), primary_index);
-    assert_eq!(get_query_name(&mut cluster), "edited");
 }
 
 #[test]
@@ -117,198 +107,6 @@ fn keep_stored_tables_and_columns_unless_the_request_names_them() {
     assert_eq!(get_query_name(&mut cluster), "deployed");
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2, 3]]));
     assert_eq!(cluster.read_rows("tags"), json!([[7]]));
-}
-
-fn restart_standby(cluster: &mut Cluster, query_name: &str) {
-    cluster.config.application = create_application(SCHEMA_SQL, query_name);
-    let standby_index = 1 - cluster.wait_for_active();
-    cluster.restart_primary(standby_index);
-    cluster.wait_until_ready();
-}
-
-fn deploy_query(cluster: &mut Cluster, query_name: &str) {
-    let source = create_application(SCHEMA_SQL, query_name);
-    cluster.execute_request(Request::Deploy { source, allowed_drops: Vec::new() }).unwrap();
-}
-
-/// Returns the name of the query that is deployed afterwards.
-fn promote_standby(cluster: &mut Cluster) -> String {
-    cluster.execute_request(Request::StepDown).unwrap();
-    get_query_name(cluster)
-}
-
-#[test]
-fn keep_a_deploy_that_follows_the_start_of_a_standby() {
-    for standby_query_name in ["second", "never_deployed"] {
-        let mut cluster = Cluster::start(6);
-        deploy_query(&mut cluster, "second");
-        restart_standby(&mut cluster, standby_query_name);
-        deploy_query(&mut cluster, "third");
-        assert_eq!(promote_standby(&mut cluster), "third");
-    }
-}
-
-#[test]
-fn keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory() {
-    let mut cluster = Cluster::start(7);
-    restart_standby(&mut cluster, "second");
-    assert_eq!(promote_standby(&mut cluster), "second");
-    restart_standby(&mut cluster, "original");
-    assert_eq!(promote_standby(&mut cluster), "second");
-
-    deploy_query(&mut cluster, "third");
-    deploy_query(&mut cluster, "fourth");
-    for query_name in ["original", "second", "third"] {
-        restart_standby(&mut cluster, query_name);
-        assert_eq!(promote_standby(&mut cluster), "fourth", "{query_name}");
-    }
-}
-
-#[test]
-fn keep_a_deploy_when_a_standby_restarts_with_its_never_deployed_directory() {
-    for is_api_deploy in [true, false] {
-        let mut cluster = Cluster::start(10);
-        restart_standby(&mut cluster, "never_deployed");
-        cluster.run_for(Duration::from_millis(200));
-        if is_api_deploy {
-            deploy_query(&mut cluster, "newest");
-        } else {
-            let primary_index = cluster.wait_for_active();
-            cluster.config.application = create_application(SCHEMA_SQL, "newest");
-            cluster.restart_primary(primary_index);
-        }
-        assert_eq!(get_query_name(&mut cluster), "newest");
-        restart_standby(&mut cluster, "never_deployed");
-        assert_eq!(promote_standby(&mut cluster), "newest");
-    }
-}
-
-#[test]
-#[should_panic(expected = "X4: older files that no writer has ever loaded are deployed")]
-fn keep_a_deploy_when_a_primary_starts_with_older_files_that_no_writer_has_loaded() {
-    let mut cluster = Cluster::start(12);
-    deploy_query(&mut cluster, "newer");
-    restart_standby(&mut cluster, "older");
-    assert_eq!(promote_standby(&mut cluster), "newer", "X4: older files that no writer has ever loaded are deployed");
-}
-
-#[test]
-fn deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one() {
-    let mut cluster = Cluster::start(13);
-    restart_standby(&mut cluster, "second");
-    let primary_index = cluster.wait_for_active();
-    cluster.config.application = create_application(SCHEMA_SQL, "third");
-    cluster.config.standby_delay = Duration::from_secs(2);
-    cluster.restart_primary(primary_index);
-    assert_eq!(get_query_name(&mut cluster), "second");
-    cluster.run_for(Duration::from_secs(2));
-    cluster.restart_primary(1 - primary_index);
-    assert_eq!(get_query_name(&mut cluster), "third");
-    assert_eq!(promote_standby(&mut cluster), "third");
-}
-
-#[test]
-fn keep_an_edit_although_another_primary_has_restarted_with_the_files_in_use() {
-    let mut cluster = Cluster::start(17);
-    deploy_query(&mut cluster, "second");
-    restart_standby(&mut cluster, "third");
-    let primary_index = cluster.wait_for_active();
-    cluster.config.application = create_application(SCHEMA_SQL, "second");
-    cluster.config.standby_delay = Duration::from_secs(2);
-    cluster.restart_primary(primary_index);
-    assert_eq!(get_query_name(&mut cluster), "third");
-    cluster.run_for(Duration::from_secs(2));
-    assert_eq!(promote_standby(&mut cluster), "third");
-    assert_eq!(cluster.wait_for_active(), primary_index);
-}
-
-#[test]
-fn keep_the_newest_edit_although_the_standby_restarts_later_with_its_earlier_one() {
-    let mut cluster = Cluster::start(14);
-    restart_standby(&mut cluster, "second");
-    let primary_index = cluster.wait_for_active();
-    for (index, query_name, delay_seconds) in [(primary_index, "third", 1), (1 - primary_index, "second", 3)] {
-        cluster.is_primary_paused = [0, 1].map(|other_index| other_index != index);
-        cluster.config.application = create_application(SCHEMA_SQL, query_name);
-        cluster.config.standby_delay = Duration::from_secs(delay_seconds);
-        cluster.restart_primary(index);
-        cluster.run_for(Duration::from_millis(300));
-    }
-    cluster.is_primary_paused.fill(false);
-    assert_eq!(get_query_name(&mut cluster), "third");
-    cluster.run_for(Duration::from_secs(3));
-    assert_eq!(promote_standby(&mut cluster), "third");
-}
-
-#[test]
-fn keep_a_deploy_that_precedes_the_first_contact_of_a_running_standby() {
-    for is_restarted in [false, true] {
-        let mut cluster = Cluster::start(15);
-        let standby_index = 1 - cluster.wait_for_active();
-        cluster.config.application = create_application(SCHEMA_SQL, "never_deployed");
-        cluster.restart_primary(standby_index);
-        let standby_node = SERVER_COUNT + standby_index;
-        cluster.network.block_directions((0..SERVER_COUNT).map(|server| (standby_node, server)));
-        cluster.run_for(Duration::from_secs(2));
-        deploy_query(&mut cluster, "newest");
-        cluster.network.heal_partitions();
-        cluster.wait_until_ready();
-        if is_restarted {
-            cluster.run_for(Duration::from_millis(300));
-            restart_standby(&mut cluster, "never_deployed");
-        }
-        assert_eq!(promote_standby(&mut cluster), "newest", "is_restarted: {is_restarted}");
-        assert_eq!(cluster.wait_for_active(), standby_index);
-    }
-}
-
-#[test]
-fn keep_a_deploy_that_follows_a_restart_of_all_other_nodes_while_the_standby_is_down() {
-    let mut cluster = Cluster::start(16);
-    let primary_index = cluster.wait_for_active();
-    restart_standby(&mut cluster, "never_deployed");
-    cluster.is_primary_paused[1 - primary_index] = true;
-    cluster.run_for(Duration::from_millis(300));
-    cluster.config.application = create_application(SCHEMA_SQL, "original");
-    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
-    cluster.restart_primary(primary_index);
-    deploy_query(&mut cluster, "newest");
-    cluster.is_primary_paused[1 - primary_index] = false;
-    restart_standby(&mut cluster, "never_deployed");
-    assert_eq!(promote_standby(&mut cluster), "newest");
-}
-
-#[test]
-fn remove_a_guard_only_through_the_api() {
-    let create_source = |annotation: &str| ApplicationSource {
-        queries_sql: format!(
-            "-- name: issues\n{annotation}SELECT id FROM issues WHERE id = :id;\n\
-             -- name: label\nSELECT 1 FROM labels WHERE issue_id = :id;"
-        ),
-        ..create_application(SCHEMA_SQL, "")
-    };
-    let has_guard = |cluster: &mut Cluster| {
-        cluster.execute_request(Request::GetStatus).unwrap();
-        let primary_index = cluster.wait_for_active();
-        cluster.primaries[primary_index].get_replica().get_application().unwrap().get_queries_sql().contains("allow")
-    };
-    let mut cluster = Cluster::start_with(11, |config| config.application = create_source("-- allow: label\n"));
-    cluster.config.application = create_source("");
-    cluster.restart_primaries();
-    assert!(has_guard(&mut cluster));
-    cluster.execute_request(Request::Deploy { source: create_source(""), allowed_drops: Vec::new() }).unwrap();
-    assert!(!has_guard(&mut cluster));
-}
-
-#[test]
-fn keep_a_deploy_that_makes_a_refused_directory_valid() {
-    let mut cluster = Cluster::start(8);
-    let issues_sql = SCHEMA_SQL.split_inclusive(';').next().unwrap();
-    cluster.config.application = create_application(issues_sql, "refused");
-    cluster.restart_primaries();
-    cluster.execute_request(create_deploy(issues_sql, &["labels"])).unwrap();
-    cluster.restart_primaries();
-    assert_eq!(get_query_name(&mut cluster), "deployed");
 }
 
 #[test]

@@ -10,12 +10,11 @@ mod group;
 mod leader_monitor;
 mod metrics;
 mod pipeline;
-mod reports;
 mod servers;
 mod session;
 mod upstream_progress;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -33,7 +32,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::blockage::BlockageDetector;
 use self::leader_monitor::LeaderMonitor;
 pub use self::metrics::WriterMetrics;
-use self::reports::Reports;
 use self::servers::{Server, choose_leader, find_quorum_contact_time};
 use self::session::Session;
 pub use self::upstream_progress::UpstreamProgress;
@@ -74,7 +72,6 @@ pub struct LogWriter {
     log_id: Option<LogId>,
     blockage: BlockageDetector,
     leader_monitor: LeaderMonitor,
-    reports: Reports,
     is_candidate: bool,
     is_compression_enabled: bool,
     /// Set by `enforce_catch_up_timeout`, and cleared when the epoch or the candidacy ends.
@@ -97,7 +94,6 @@ impl LogWriter {
             log_id: None,
             blockage: BlockageDetector::default(),
             leader_monitor: LeaderMonitor::default(),
-            reports: Reports::default(),
             is_candidate: false,
             is_compression_enabled: false,
             catch_up_deadline: None,
@@ -120,36 +116,6 @@ impl LogWriter {
         self.is_compression_enabled = true;
     }
 
-    /// Reports the checksum of the owner's application directory to the other writers, and starts to receive their reports.
-    pub fn enable_reports(&mut self, directory_checksum: u64) {
-        self.reports.directory_checksum = Some(directory_checksum);
-    }
-
-    /// Returns the checksums of the application directories that the log's writers have reported.
-    pub fn get_reported_checksums(&self) -> &BTreeSet<u64> {
-        &self.reports.reported_checksums
-    }
-
-    /// Reports the directory as outdated if `is_outdated`. Returns whether this process or a predecessor has done so.
-    pub(crate) fn merge_outdated_flag(&mut self, is_outdated: bool) -> bool {
-        self.reports.is_directory_outdated |= is_outdated;
-        self.reports.is_directory_outdated
-    }
-
-    /// Tells all writers that the caller of the failover to `timeline` has got its result.
-    pub fn report_answered_failover(&mut self, environment: &mut dyn Environment, timeline: u32) {
-        self.reports.answered_timeline = self.reports.answered_timeline.max(timeline);
-        let Some(request) = self.reports.create_request(&self.config.name) else { return };
-        for link in self.servers.iter().filter_map(|server| server.get_link()) {
-            environment.send_message(link, request.clone().into());
-        }
-    }
-
-    /// Returns the highest timeline that any writer is known to have passed to `report_answered_failover`, or 0.
-    pub fn get_answered_timeline(&self) -> u32 {
-        self.reports.answered_timeline
-    }
-
     /// Sets whether to keep requesting an epoch while this writer has none.
     pub fn set_candidate(&mut self, is_candidate: bool) {
         self.is_candidate = is_candidate;
@@ -162,7 +128,6 @@ impl LogWriter {
         if self.log_id.replace(log_id) != Some(log_id) {
             self.end_session(environment, "the log has been replaced");
             self.close_links(environment);
-            self.reports.clear_log_state();
         }
         if self.session.is_none() && !self.servers.iter().map(Server::get_address).eq(addresses) {
             self.close_links(environment);
@@ -207,9 +172,6 @@ impl LogWriter {
         let Some(server_index) = self.find_server(link) else { return };
         if let WriterResponse::Identity(identity) = response {
             return self.handle_identity(environment, server_index, identity);
-        }
-        if let WriterResponse::Reports(reports) = &response {
-            return self.reports.add_reports(&self.config.name, reports);
         }
         let server = &mut self.servers[server_index];
         server.record_response(environment.get_time());
@@ -282,7 +244,6 @@ impl LogWriter {
             | WriterResponse::ForkRequested { .. }
             | WriterResponse::EpochGranted { .. }
             | WriterResponse::Identity(_)
-            | WriterResponse::Reports(_)
             | WriterResponse::EpochRefused => {}
         }
     }
@@ -428,9 +389,6 @@ impl LogWriter {
             // It is repeated, because a server with an empty disk can answer it only later.
             if let Some(log_id) = self.log_id {
                 server.send_request(environment, WriterRequest::ExpectLog(log_id));
-            }
-            if let Some(request) = self.reports.create_request(&self.config.name) {
-                server.send_request(environment, request);
             }
             if let Some(Session { epoch, .. }) = self.session {
                 let upstream = self.upstream_progress.get_state(environment.get_time());

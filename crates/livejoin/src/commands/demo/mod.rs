@@ -117,7 +117,7 @@ pub async fn run_demo(options: &DemoOptions, logging: &LoggingOptions) -> anyhow
     eprintln!("Starting 3 log servers, 2 primaries, 2 engines and a gateway...");
     let mut cluster = LocalCluster::start(&cluster_options, logging, Some(File::create(&log_path)?))?;
     let run_cluster = async {
-        let readiness = cluster.wait_until_ready().await;
+        let readiness = cluster.wait_until_ready(async { Ok(()) }).await;
         readiness
             .with_context(|| format!("the nodes logged:\n{}", fs::read_to_string(&log_path).unwrap_or_default()))?;
         let manifest = cluster.get_manifest().clone();

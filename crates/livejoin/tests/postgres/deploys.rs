@@ -30,30 +30,15 @@ fn check_release(cluster: &Cluster, database: &Database, release: u32) {
 }
 
 #[test]
-fn keep_a_deploy_when_a_source_restarts_with_a_superseded_directory() {
+fn deploy_an_edit_at_a_restart_of_up_and_not_of_a_source() {
     let database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);
-    deploy_release(&cluster, 2);
     deploy_release(&cluster, 3);
-    cluster.restart(&create_query(2), || {});
+    cluster.kill_source(|| write_query(&cluster.get_path(""), &create_query(2)));
     check_release(&cluster, &database, 3);
-}
-
-#[test]
-fn keep_a_guard_when_a_source_restarts_with_a_directory_that_lacks_it() {
-    let create_queries = |release, annotation: &str| {
-        format!(
-            "{};\n-- name: item\n{annotation}SELECT id FROM items WHERE id = :id;\n\
-             -- name: has_item\nSELECT 1 FROM items WHERE id = :id",
-            create_query(release)
-        )
-    };
-    let database = Database::start(SCHEMA);
-    let mut cluster =
-        Cluster::start(&database.server.get_url(), &create_queries(2, "-- allow: has_item\n"), SMALL_CLUSTER);
-    cluster.restart(&create_queries(1, ""), || {});
+    cluster.wait_for_log_message("--app has other queries than the log");
+    cluster.restart(&create_query(2), || {});
     check_release(&cluster, &database, 2);
-    cluster.wait_for_log_message("lacks the deployed guard");
 }
 
 #[test]
