@@ -1,6 +1,8 @@
 //! Connection strings and `PG*` variables, compared with `psql`.
 
 use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -131,4 +133,31 @@ fn hide_the_password_in_the_arguments_of_the_supervisor() {
     let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
     let arguments = fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
     assert!(!arguments.contains("test-password"), "the process list shows the password of up --postgres");
+}
+
+#[test]
+fn refuse_a_pooled_backend_before_changing_its_session() {
+    let Database { server, port } = &Database::start("ALTER ROLE postgres SET log_statement = 'all'");
+    let (listener, server_address) = (TcpListener::bind("127.0.0.1:0").unwrap(), port.get_address());
+    let url = format!("postgresql://postgres@{}/postgres?sslmode=disable", listener.local_addr().unwrap());
+    // Like a pooler, the proxy replaces the client's startup message by its own.
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            let mut length_bytes = [0; 4];
+            client.read_exact(&mut length_bytes).unwrap();
+            client.read_exact(&mut vec![0; u32::from_be_bytes(length_bytes) as usize - 4]).unwrap();
+            let startup_body = b"\0\x03\0\0user\0postgres\0\0";
+            let mut backend = TcpStream::connect(server_address).unwrap();
+            backend.write_all(&(startup_body.len() as u32 + 4).to_be_bytes()).unwrap();
+            backend.write_all(startup_body).unwrap();
+            for sockets in [[&client, &backend], [&backend, &client]] {
+                let [mut reader, mut writer] = sockets.map(|socket| socket.try_clone().unwrap());
+                std::thread::spawn(move || io::copy(&mut reader, &mut writer).and(writer.shutdown(Shutdown::Both)));
+            }
+        }
+    });
+    crate::setup::check_refusal("SELECT 1 AS value", &url, "the URL leads to a connection pooler");
+    let log = server.read_log();
+    assert!(log.contains("SET LOCAL") && !log.replace("SET LOCAL", "").contains("SET "), "{log}");
+    assert!(!log.contains("set_config"), "{log}");
 }

@@ -40,6 +40,11 @@ const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgre
     SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
+/// Selects the `application_name` of the startup message that the backend has received. It changes nothing beyond its
+/// transaction.
+const STARTUP_NAME_SQL: &str = "SET LOCAL statement_timeout = 0;
+    SELECT reset_val FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'application_name'";
+
 const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Turns the server's conversion of text off.
@@ -141,11 +146,23 @@ impl Connection {
             converter: None,
             is_in_segment: false,
         };
-        let setup_sql = format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; SELECT pg_backend_pid()");
-        let setup = tokio::time::timeout(SETUP_TIMEOUT, connection.query_json(&setup_sql)).await;
+        let setup = tokio::time::timeout(SETUP_TIMEOUT, connection.configure_session(application_name)).await;
         connection.backend_pid = Some(setup.map_err(std::io::Error::from)??);
         connection.converter = Converter::read(&mut connection).await?;
         Ok(connection)
+    }
+
+    /// Applies the session settings, and returns the backend's process id. Refuses a backend that a pooler has started,
+    /// since the pooler's other clients would inherit the settings.
+    async fn configure_session(&mut self, application_name: &str) -> Result<u32> {
+        let startup_name = self.query_text(STARTUP_NAME_SQL).await?;
+        if startup_name != application_name {
+            return Err(SourceError::Setup(format!(
+                "the URL leads to a connection pooler: its backend was started with application_name \
+                 \"{startup_name}\", not \"{application_name}\"; use the host and port of PostgreSQL itself"
+            )));
+        }
+        self.query_json(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; SELECT pg_backend_pid()")).await
     }
 
     pub fn get_url(&self) -> &PostgresUrl {
