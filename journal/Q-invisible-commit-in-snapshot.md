@@ -5,8 +5,8 @@ Clients got a row whose commit still waited for a synchronous standby.
 
 **Cause.** A slot's snapshot has every flushed commit, and the fix of [A9](A9-invisible-commit.md) covered only the stream.
 
-**Fix.** The snapshot is deployed once an ordinary snapshot sees all its transactions.
+**Fix.** The snapshot is read once an ordinary snapshot sees all its transactions.
 
-**Test.** `deploy_a_snapshot_only_once_its_commits_are_visible`.
+**Test.** `scan_a_snapshot_only_once_its_commits_are_visible`.
 
 **Cost and limits.** Such a reload waits for the standby.

@@ -90,10 +90,11 @@ fn discard_a_snapshot_that_read_a_temporary_partition() {
 }
 
 #[test]
-fn deploy_a_snapshot_only_once_its_commits_are_visible() {
+fn scan_a_snapshot_only_once_its_commits_are_visible() {
     let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
     database.server.stop("fast");
     database.server.append_settings(&[("synchronous_standby_names", "absent"), ("synchronous_commit", "local")]);
+    database.server.append_settings(&[("log_statement", "all")]);
     database.server.resume();
     let query_sql = "SELECT id FROM items ORDER BY id";
     let mut first = OpenTransaction::start(&database, "SELECT txid_current()");
@@ -111,11 +112,18 @@ fn deploy_a_snapshot_only_once_its_commits_are_visible() {
     cluster
         .wait_until("the commit waits", || query_integer(&mut client, &format!("SELECT count(*) {waiters_sql}")) > 0);
     second.commit();
+    // From 15.20 on, the slot's creation waits for the commit itself.
+    let slot_waiter_sql =
+        format!("SELECT count(*) FROM pg_locks WHERE pg_blocking_pids(pid) && ARRAY(SELECT pid {waiters_sql})");
     cluster.wait_until("the source waits for the commit", || {
         let log = cluster.read_file("up.log");
         assert!(!log.contains("the snapshot is complete"), "a snapshot with an invisible commit was deployed");
-        log.contains("waiting for a commit to become visible")
+        log.contains("waiting for a commit to become visible") || query_integer(&mut client, &slot_waiter_sql) > 0
     });
+    let server_log = database.server.read_log();
+    let (_, snapshot_log) = server_log.split_once("BEGIN READ ONLY").unwrap();
+    assert!(!snapshot_log.contains("DECLARE snapshot"), "a table was scanned before the commit was visible");
+    assert!(!snapshot_log.contains("pg_attribute"), "the catalog was scanned before the commit was visible");
     database.execute(&format!("SELECT pg_cancel_backend(pid) {waiters_sql}"));
     thread.join().unwrap().unwrap();
     cluster.wait_for_manifest();

@@ -87,11 +87,9 @@ impl Session<'_> {
         if !mapping.has_complete_publication() || is_strict && !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
-        // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
         guard.prepare_statement(&mut self.control).await?;
-        let mut omitted_ids = guard.list_suspect_tables(&mut self.control).await?;
         unpublished_ids.extend(mapping.list_unpublished_ids());
-        omitted_ids.extend(&unpublished_ids);
+        let mut omitted_ids = unpublished_ids.clone();
         let staged_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
@@ -113,11 +111,7 @@ impl Session<'_> {
             self.replication.execute("ROLLBACK TO table_copy; RELEASE table_copy").await?;
         }
         progress.bar.finish_and_clear();
-        // The slot's snapshot has every flushed commit, also one that still waits for a synchronous standby.
-        let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
         self.replication.execute("COMMIT").await?;
-        let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
-        wait_for_visibility(&mut self.control, hidden_xids).await?;
         omitted_ids.extend(guard.list_suspect_tables(&mut self.control).await?);
         for omitted in mapping.list_replicable_tables().filter(|it| omitted_ids.contains(&it.upstream.id)) {
             tracing::info!(table = omitted.table.name, "the snapshot omits a table, which is copied afterwards");
@@ -146,7 +140,13 @@ impl Session<'_> {
         tracing::info!(slot = name, "creating the replication slot, which waits for open write transactions");
         self.replication.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
         let command = format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput (SNAPSHOT 'use')");
-        get_lsn(&self.replication.execute(&command).await?, 1)
+        let lsn = get_lsn(&self.replication.execute(&command).await?, 1)?;
+        // The slot's snapshot has every flushed commit, also one that `pg_xact` lacks or that waits for a synchronous
+        // standby. A scan of a table or a catalog would set the hint bits of an abort on the rows of the former.
+        let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
+        let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
+        wait_for_visibility(&mut self.control, hidden_xids).await?;
+        Ok(lsn)
     }
 
     async fn copy_table(
