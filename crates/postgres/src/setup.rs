@@ -12,7 +12,10 @@ use crate::error::{Result, SourceError};
 use crate::event_trigger::INSTALL_SQL;
 use crate::mapping::Mapping;
 
-const SERVER_VERSION_MIN: i32 = 150_000;
+const MAJOR_VERSION_MIN: u32 = 15;
+/// By major version. Before the preceding minor version, logical decoding loses the changes of a table that is published
+/// while a transaction writes to it. In the preceding one, the fix can exhaust the WAL sender's memory.
+const MINOR_VERSIONS_MIN: [(u32, u32); 3] = [(15, 14), (16, 10), (17, 6)];
 /// Publishing locks the tables one by one. While it waits for one, DDL on another queues behind it, and writes behind
 /// that DDL.
 const LOCK_TIMEOUT_MS: u32 = 200;
@@ -67,14 +70,23 @@ struct ServerSettings {
 }
 
 pub(crate) async fn check_version(connection: &mut Connection) -> Result<()> {
-    let version: i32 = connection.query_json("SHOW server_version_num").await?;
-    if version < SERVER_VERSION_MIN {
+    check_version_number(connection.query_json("SHOW server_version_num").await?)
+}
+
+fn check_version_number(version_number: u32) -> Result<()> {
+    let (major, minor) = (version_number / 10_000, version_number % 10_000);
+    if major < MAJOR_VERSION_MIN {
         return Err(SourceError::Setup(format!(
-            "the server is PostgreSQL {}; 15 or newer is required",
-            version / 10_000
+            "the server is PostgreSQL {major}; {MAJOR_VERSION_MIN} or newer is required"
         )));
     }
-    Ok(())
+    match MINOR_VERSIONS_MIN.into_iter().find(|&(listed_major, _)| listed_major == major) {
+        Some((_, minor_min)) if minor < minor_min => Err(SourceError::Setup(format!(
+            "the server is PostgreSQL {major}.{minor}, whose logical decoding can lose changes or fail after DDL; \
+             update it to {major}.{minor_min} or newer"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Turns `track_counts` on for `connection`, or fails. The catalog checks count the index entries of deleted rows with it.
@@ -207,4 +219,26 @@ pub(crate) async fn unpublish_table(connection: &mut Connection, qualified_name:
     result.map_err(|error| SourceError::Setup(format!("{error}\nAs the publication's owner, run: {sql};")))?;
     tracing::info!(table = qualified_name, "removed a table from the publication");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_the_versions_without_the_fixes_of_logical_decoding() {
+        for (version_number, expected_remedy) in [
+            (140_019, "15 or newer"),
+            (150_000, "15.14 or newer"),
+            (150_013, "15.14 or newer"),
+            (160_009, "16.10 or newer"),
+            (170_005, "17.6 or newer"),
+        ] {
+            let message = check_version_number(version_number).unwrap_err().to_string();
+            assert!(message.contains(expected_remedy), "{message}");
+        }
+        for version_number in [150_014, 160_010, 170_006, 180_000] {
+            check_version_number(version_number).unwrap();
+        }
+    }
 }
