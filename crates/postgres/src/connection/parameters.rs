@@ -1,8 +1,10 @@
 //! Connection strings, `PG*` variables and the password file. Each means what it means to libpq, or is refused.
+//! Only the default of `sslmode` is stricter.
 //!
 //! A malformed string can put a password anywhere, so syntax errors quote none of it.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -91,6 +93,8 @@ pub(super) struct Parameters {
     pub user: String,
     pub database: String,
     pub settings: Vec<(&'static str, String)>,
+    /// Whether `sslmode` is `verify-full` only because a host is not local.
+    pub is_verified_by_default: bool,
     home_directory: Option<PathBuf>,
 }
 
@@ -101,6 +105,14 @@ pub(super) struct Host {
     /// A name, an IP address, or the directory of a Unix socket.
     pub address: String,
     pub port: u16,
+}
+
+impl Host {
+    fn is_local(&self) -> bool {
+        self.address.starts_with('/')
+            || self.address.eq_ignore_ascii_case("localhost")
+            || self.address.parse::<IpAddr>().is_ok_and(|address| address.to_canonical().is_loopback())
+    }
 }
 
 impl Parameters {
@@ -135,11 +147,15 @@ impl Parameters {
             values.extend((!value.is_empty()).then(|| (keyword.to_string(), value)));
         }
         let uses_system_roots = values.get("sslrootcert").is_some_and(|path| path == "system");
-        let default_mode = match get_variable("PGREQUIRESSL").as_deref().map(convert_requiressl) {
-            Some("require") => "require",
-            _ if uses_system_roots => "verify-full",
-            _ => "prefer",
-        };
+        if get_variable("PGREQUIRESSL").as_deref().map(convert_requiressl) == Some("require") {
+            values.entry("sslmode".to_owned()).or_insert("require".to_owned());
+        }
+        let hosts = parse_hosts(&values)?;
+        // Channel binding authenticates the server by the password.
+        let requires_binding = values.get("channel_binding").is_some_and(|mode| mode == "require");
+        let is_verified_by_default =
+            !(values.contains_key("sslmode") || requires_binding || hosts.iter().all(Host::is_local));
+        let default_mode = if is_verified_by_default || uses_system_roots { "verify-full" } else { "prefer" };
         let mode = values.entry("sslmode".to_owned()).or_insert(default_mode.to_owned()).clone();
         if uses_system_roots && mode != "verify-full" {
             return Err(format!("sslrootcert=system needs sslmode=verify-full, not {mode}"));
@@ -153,7 +169,8 @@ impl Parameters {
                 .map_err(|error| format!("no user is given, and the local one is unknown: {error}"))?,
         };
         let parameters = Self {
-            hosts: parse_hosts(&values)?,
+            hosts,
+            is_verified_by_default,
             database: values.remove("dbname").unwrap_or_else(|| user.clone()),
             user,
             values,
@@ -359,7 +376,7 @@ fn parse_hosts(values: &BTreeMap<String, String>) -> Result<Vec<Host>> {
     }
     let build_host = |index: usize| {
         let [name, address] = [&names, &addresses].map(|list| list.get(index).copied().filter(|it| !it.is_empty()));
-        if address.is_some_and(|address| address.parse::<std::net::IpAddr>().is_err()) {
+        if address.is_some_and(|address| address.parse::<IpAddr>().is_err()) {
             return Err("hostaddr must be an IP address".to_owned());
         }
         let port = match ports.get(index).or(ports.first()).map(|port| port.trim()) {
@@ -381,6 +398,26 @@ mod tests {
         let parameters = Parameters::parse("postgres://u@[::1]:1,%2Fsockets,db:3/app", |_| None).unwrap();
         let hosts: Vec<_> = parameters.hosts.iter().map(|host| (host.address.as_str(), host.port)).collect();
         assert_eq!(hosts, [("::1", 1), ("/sockets", 5432), ("db", 3)]);
+    }
+
+    #[test]
+    fn verify_a_remote_host_by_default() {
+        for (text, expected_mode) in [
+            ("host=db", "verify-full"),
+            ("host=192.0.2.1", "verify-full"),
+            ("host=localhost,db", "verify-full"),
+            ("host=localhost hostaddr=192.0.2.1", "verify-full"),
+            ("host=localhost.example.com", "verify-full"),
+            ("host=db channel_binding=prefer", "verify-full"),
+            ("host=db channel_binding=require", "prefer"),
+            ("host=db sslmode=disable", "disable"),
+            ("host=localhost,127.0.0.2,::1,/sockets", "prefer"),
+            ("host=db hostaddr=127.0.0.1", "prefer"),
+            ("", "prefer"),
+        ] {
+            let parameters = Parameters::parse(&format!("user=test {text}"), |_| None).unwrap();
+            assert_eq!(parameters.get_value("sslmode"), Some(expected_mode), "{text}");
+        }
     }
 
     #[test]

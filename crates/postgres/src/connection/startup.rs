@@ -101,10 +101,9 @@ impl Startup<'_> {
         let mode = self.parameters.get_value("sslmode").unwrap_or_default();
         let mut socket = self.connect_socket().await?;
         let uses_tls = !matches!(mode, "disable" | "allow") && self.request_tls(&mut socket).await?;
-        ensure!(
-            uses_tls || matches!(mode, "disable" | "allow" | "prefer"),
-            "sslmode is {mode}, and the server has no TLS"
-        );
+        if !uses_tls && !matches!(mode, "disable" | "allow" | "prefer") {
+            return Err(self.add_tls_alternatives(anyhow!("sslmode is {mode}, and the server has no TLS")));
+        }
         let first_error = match self.start_tcp_session(socket, uses_tls).await {
             Err(error) if mode == "allow" || mode == "prefer" && uses_tls => error,
             result => return result,
@@ -115,6 +114,17 @@ impl Startup<'_> {
         }
         let result = self.start_tcp_session(socket, !uses_tls).await;
         result.with_context(|| format!("{first_error:#}; and {} TLS", if uses_tls { "without" } else { "with" }))
+    }
+
+    fn add_tls_alternatives(&self, error: anyhow::Error) -> anyhow::Error {
+        if !self.parameters.is_verified_by_default {
+            return error;
+        }
+        anyhow!(
+            "{error:#}\nsslmode defaults to verify-full for a host that is not local. Set sslrootcert=FILE to trust the \
+             server's certificate authority, channel_binding=require to verify the server by the password, or, on a \
+             trusted network, sslmode=require or sslmode=disable."
+        )
     }
 
     async fn connect_socket(&self) -> Result<TcpStream> {
@@ -161,7 +171,8 @@ impl Startup<'_> {
         if !uses_tls {
             return self.start_session(Wire::new(socket), None).await;
         }
-        let socket = connect_tls(socket, self.parameters, self.host).await?;
+        let socket = connect_tls(socket, self.parameters, self.host).await;
+        let socket = socket.map_err(|error| self.add_tls_alternatives(error))?;
         let binding = compute_channel_binding(&socket);
         self.start_session(Wire::new(socket), binding).await
     }
@@ -260,4 +271,21 @@ async fn exchange_scram(wire: &mut Wire, mechanism: &str, mut scram: ScramSha256
         bail!("the server did not finish the SCRAM exchange")
     };
     Ok(scram.finish(body.data())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_test_postgres::TestPostgres;
+
+    use super::*;
+
+    #[test]
+    fn name_the_alternatives_if_a_remote_host_has_no_tls() {
+        let server = TestPostgres::start();
+        let mut parameters = Parameters::parse(&server.get_url().replace("127.0.0.1", "db"), |_| None).unwrap();
+        parameters.hosts[0].address = "127.0.0.1".to_owned();
+        let connect = async { open_session(Arc::new(parameters), &[], &HostDelays::default()).await.map(drop) };
+        let message = livejoin_runtime::block_on_local(connect).unwrap_err().to_string();
+        assert!(message.contains("the server has no TLS") && message.contains("sslmode=disable"), "{message}");
+    }
 }

@@ -83,6 +83,7 @@ fn build_verifier(parameters: &Parameters) -> Result<CertificateVerifier> {
     let roots = match parameters.find_file("sslrootcert", ".postgresql/root.crt") {
         Some(path) if path == Path::new("system") => Some(rustls_native_certs::load_native_certs().certs),
         Some(path) => Some(read_certificates(&path)?),
+        None if parameters.is_verified_by_default => Some(rustls_native_certs::load_native_certs().certs),
         None if mode.starts_with("verify") => {
             bail!("sslmode={mode} needs sslrootcert=FILE, sslrootcert=system or ~/.postgresql/root.crt")
         }
