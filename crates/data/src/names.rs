@@ -19,6 +19,9 @@ pub fn truncate_name(name: &str) -> &str {
 pub struct Names {
     /// The name of the upstream database, which may qualify a schema name.
     pub database: Option<String>,
+    /// The `search_path` of the source's role, under which the visible `tables` were resolved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search_path: Option<String>,
     pub tables: Vec<ObjectName>,
     pub types: Vec<ObjectName>,
     /// The keys of the tables that are declared with `PARTITION BY`, and so have no rows of their own.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use livejoin_data::{DataType, EnumType, Names, ObjectName, Schema};
 use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::collation::TextCatalog;
 use crate::column_swaps::{RowVersionCounts, count_row_versions, mark_former_labels, mark_reused_names};
@@ -21,6 +22,7 @@ use crate::setup::SlotName;
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Catalog {
     pub database: String,
+    pub search_path: Option<String>,
     /// Every commit that the catalog reflects ends at or below this LSN.
     pub lsn: u64,
     pub publication: Option<Publication>,
@@ -162,29 +164,40 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
         .replace(":publication", &quote_literal(publication.as_str()))
 }
 
+/// Returns an SQL literal of a JSON object with the search path of `schema`, and the [schema, name] of its visible tables.
+fn format_table_bindings(schema: &Schema) -> String {
+    let visible_tables = schema.names.iter().flat_map(|names| &names.tables).filter(|table| table.is_visible);
+    let names = Vec::from_iter(visible_tables.map(|table| (&table.schema, &table.name)));
+    let search_path = schema.names.as_ref().and_then(|names| names.search_path.as_ref());
+    quote_literal(&json!({"search_path": search_path, "names": names}).to_string())
+}
+
 impl Catalog {
     /// Waits for locked tables only if a query of `source` reads a generated column of one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
-        Self::read_scope(connection, publication, source, CatalogScope::AllTables, None).await
+        Self::read_scope(connection, publication, source, &Schema::default(), CatalogScope::AllTables, None).await
     }
 
     /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing. Without
     /// `known_expressions`, it waits as `read` does.
+    ///
+    /// The unqualified table names of `deployed` keep their schemas.
     pub async fn read_scope(
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
+        deployed: &Schema,
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
         let no_expressions = KnownExpressions::new();
         let expressions = known_expressions.unwrap_or(&no_expressions);
-        let catalog = Self::query_catalog(connection, publication, source, scope, Some(expressions)).await?;
+        let catalog = Self::query_catalog(connection, publication, source, deployed, scope, Some(expressions)).await?;
         if known_expressions.is_none()
             && catalog.tables.iter().any(CatalogTable::has_locked_expression)
             && Mapping::build_partial(catalog.clone(), source, &Schema::default())?.lacks_locked_expression()
         {
-            return Self::query_catalog(connection, publication, source, scope, None).await;
+            return Self::query_catalog(connection, publication, source, deployed, scope, None).await;
         }
         Ok(catalog)
     }
@@ -194,6 +207,7 @@ impl Catalog {
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
+        deployed: &Schema,
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
@@ -203,7 +217,8 @@ impl Catalog {
             .replace(":skips_locked", &known_expressions.is_some().to_string())
             .replace(":has_all_tables", &(scope == CatalogScope::AllTables).to_string())
             .replace(":query_words", &quote_literal(&words))
-            .replace(":qualified_names", &quote_literal(&names));
+            .replace(":qualified_names", &quote_literal(&names))
+            .replacen(":table_bindings", &format_table_bindings(deployed), 1);
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         for CatalogColumn { generation, revision, .. } in catalog.tables.iter_mut().flat_map(|table| &mut table.columns)
         {
@@ -232,6 +247,7 @@ impl Catalog {
         let enum_names: BTreeMap<_, _> = types.filter_map(|it| Some((&it.name, it.enum_name.as_ref()?))).collect();
         Names {
             database: Some(self.database.clone()),
+            search_path: self.search_path.clone(),
             tables: self.tables.iter().map(|table| table.sql_name.build_object_name(&table.name)).collect(),
             types: enum_names.into_iter().map(|(key, name)| name.build_object_name(key)).collect(),
             domain_array_columns: (self.tables.iter())

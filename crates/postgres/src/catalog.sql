@@ -15,10 +15,18 @@ WITH publication AS (
 ), filtered (oid) AS (
     SELECT prrelid FROM pg_publication_rel
     WHERE prpubid = (SELECT oid FROM publication) AND (prqual IS NOT NULL OR prattrs IS NOT NULL)
+), role_path (setting) AS (
+    SELECT reset_val FROM pg_settings WHERE name = 'search_path'
+), bound (schema_name, table_name) AS (
+    -- A name keeps the schema that it was deployed with, while that has such a relation and the role has the same path.
+    SELECT (pair ->> 0)::name, (pair ->> 1)::name
+    FROM json_to_record(:table_bindings) bindings (search_path text, names json), json_array_elements(names) pair
+    WHERE search_path = (TABLE role_path)
 ), visible (oid) AS (
     SELECT DISTINCT ON (relname) c.oid FROM :search_path path
     JOIN pg_namespace n ON nspname = path.name JOIN pg_class c ON relnamespace = n.oid
-    WHERE has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE ORDER BY relname, rank
+    WHERE has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE
+    ORDER BY relname, (nspname, relname) NOT IN (TABLE bound), rank
 ), locked (oid) AS (
     -- `pg_get_expr` would wait for these.
     SELECT relation FROM pg_locks WHERE :skips_locked AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
@@ -28,6 +36,7 @@ WITH publication AS (
 )
 SELECT json_build_object(
     'database', current_database(),
+    'search_path', (TABLE role_path),
     'lsn', pg_current_wal_insert_lsn() - '0/0',
     'publication', (
         SELECT json_build_object(

@@ -3,7 +3,7 @@
 //! After two columns swap their names and swap back, their catalog rows only have new versions, as after a `SET DEFAULT`.
 //! But the catalog's index of names has an entry for each row version that a rename wrote, and the slot's `catalog_xmin`
 //! keeps those until the source has passed the change. So the name has at least three entries, and the table has one for
-//! the temporary name. Entries are counted as in `session::name_guard`.
+//! the temporary name. Entries are counted as in `session/hidden_children.sql`.
 
 use std::collections::BTreeMap;
 

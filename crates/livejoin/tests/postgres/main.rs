@@ -22,6 +22,7 @@ mod row_file;
 mod schema_races;
 mod script;
 mod setup;
+mod shadowing;
 mod shop;
 mod snapshot_races;
 mod snapshots;

@@ -10,7 +10,6 @@ use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
 use crate::recorder::{query_result_version, sync_to_version, wait_for_result_position};
 use crate::script::Script;
-use crate::snapshot_races::OpenTransaction;
 
 const SCHEMA: &str = "
     CREATE TYPE status AS ENUM ('open', 'done');
@@ -171,39 +170,6 @@ fn wait_for_invisible_changes_of_tables_and_columns() {
     script.check_results();
 }
 
-/// The default search path is `"$user", public`.
-#[test]
-fn wait_for_an_invisible_table_that_shadows_another() {
-    let create_schema_sql = "CREATE SCHEMA postgres";
-    for (setup_sql, sql) in [
-        ("", "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items INCLUDING ALL)"),
-        ("", "ALTER SCHEMA other RENAME TO postgres"),
-        (create_schema_sql, "CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"),
-        (create_schema_sql, "ALTER TABLE other.items SET SCHEMA postgres"),
-        (
-            "ALTER DATABASE postgres SET track_counts = off",
-            "CREATE SCHEMA postgres; ALTER TABLE other.items SET SCHEMA postgres",
-        ),
-    ] {
-        let mut script = start_script_with_schema(&format!("{UNPARTITIONED_SCHEMA} {setup_sql}"));
-        script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
-        script.check_results();
-    }
-}
-
-#[test]
-fn do_not_wait_for_a_new_table_that_shadows_none() {
-    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
-    let mut session = script.database.server.connect();
-    session.batch_execute("BEGIN; CREATE TABLE postgres.items (); ROLLBACK").unwrap();
-    script.check_followed("UPDATE items SET id = id + 1");
-    let create_sql = "CREATE TABLE postgres.notes (); CREATE SCHEMA third CREATE TABLE items ()";
-    session.batch_execute(&format!("{UNTRACKED_BEGIN_SQL}; {create_sql}")).unwrap();
-    script.check_followed("UPDATE items SET id = id + 1");
-    assert!(!script.cluster.read_file("up.log").contains(WAIT_MESSAGE));
-    script.check_results();
-}
-
 #[test]
 fn wait_for_an_invisible_concurrent_detach() {
     let publication_sql = "CREATE PUBLICATION livejoin FOR ALL TABLES";
@@ -351,8 +317,8 @@ fn copy_after_a_change_that_its_own_transaction_reverts() {
 fn copy_when_a_name_refers_to_another_table() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
     script.check_copied(&[SWAP_SCHEMAS_SQL]);
-    script.check_copied(&["CREATE SCHEMA postgres; CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"]);
-    let replace_sql = "ALTER TABLE postgres.items RENAME TO old";
+    script.client.batch_execute("SET search_path = public, other").unwrap();
+    let replace_sql = "ALTER TABLE items RENAME TO old";
     check_reverted_change(&mut script, &[replace_sql, "ALTER TABLE old RENAME TO items"]);
     script.check_results();
 }
@@ -468,29 +434,8 @@ fn copy_after_a_reverted_swap_of_schemas() {
 }
 
 #[test]
-fn copy_after_a_table_was_shadowed_between_two_checks() {
-    for (setup_sql, create_sql, drop_sql) in [
-        ("", "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items)", "DROP SCHEMA postgres CASCADE"),
-        ("CREATE SCHEMA postgres", "CREATE TABLE postgres.items (LIKE public.items)", "DROP TABLE postgres.items"),
-    ] {
-        let mut script = start_unpartitioned_script(setup_sql);
-        check_reverted_change(&mut script, &[create_sql, "UPDATE public.items SET id = 5", drop_sql]);
-        script.check_followed("UPDATE items SET id = 6");
-        script.check_results();
-    }
-}
-
-#[test]
-fn copy_a_briefly_shadowed_table_if_the_source_has_no_statistics() {
-    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres; ALTER ROLE postgres SET track_counts = off");
-    let create_sql = "CREATE TABLE postgres.items (LIKE public.items)";
-    check_reverted_change(&mut script, &[create_sql, "UPDATE public.items SET id = 5", "DROP TABLE postgres.items"]);
-    script.check_results();
-}
-
-#[test]
 fn copy_after_an_inheritance_child_of_a_session_without_statistics() {
-    let mut script = start_unpartitioned_script("");
+    let mut script = start_unpartitioned_script("ALTER ROLE postgres SET track_counts = off");
     script.client.batch_execute("SET track_counts = off").unwrap();
     check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child", "ANALYZE items"]);
     script.check_results();
@@ -777,57 +722,6 @@ fn deliver_no_version_under_a_collation_that_was_reverted_between_two_checks() {
     script.wait_until_settled(lsn);
     assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
     script.check_results();
-}
-
-#[test]
-fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() {
-    const STATEMENTS: [&str; 3] = [
-        "CREATE TABLE postgres.items (LIKE public.items)",
-        "UPDATE public.items SET id = id + 1",
-        "DROP TABLE postgres.items",
-    ];
-    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
-    // Keeps the first entries in the index after the slot has released them.
-    let snapshot_holder = OpenTransaction::start(&script.database, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    check_reverted_change(&mut script, &STATEMENTS.repeat(3));
-    advance_catalog_xmin(&mut script);
-    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
-    snapshot_holder.commit();
-    // One `VACUUM` skips a page that another process has pinned.
-    (0..3).for_each(|_| script.database.execute("VACUUM (INDEX_CLEANUP on) pg_class"));
-    let [.., lsn] = STATEMENTS.map(|sql| script.commit_transaction(sql));
-    send_signal(&source, Signal::CONT);
-    script.wait_until_settled(lsn);
-    assert!(script.cluster.count_copies() > copy_count);
-}
-
-#[test]
-fn copy_after_a_shadowing_table_that_was_counted_while_uncommitted_is_committed_and_dropped() {
-    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
-    let creator = OpenTransaction::start(&script.database, "CREATE TABLE postgres.items (id bigint)");
-    let lsn = script.commit_transaction("UPDATE public.items SET id = id + 1");
-    script.cluster.wait_for_log_message("may have shadowed");
-    script.wait_until_settled(lsn);
-    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
-    creator.commit();
-    script.database.execute("UPDATE public.items SET id = id + 1");
-    let lsn = script.commit_transaction("DROP TABLE postgres.items");
-    send_signal(&source, Signal::CONT);
-    script.wait_until_settled(lsn);
-    assert!(script.cluster.count_copies() > copy_count);
-}
-
-fn advance_catalog_xmin(script: &mut Script) {
-    // The view shows a `catalog_xmin` before it takes effect, and the source reads it later, so the slot must advance thrice.
-    for _ in 0..3 {
-        let xid = query_integer(&mut script.client, "SELECT txid_current()");
-        let slot_count_sql =
-            format!("SELECT count(*) FROM pg_replication_slots WHERE catalog_xmin::text::bigint <= {xid}");
-        script.cluster.wait_until("the slot's catalog_xmin advances", || {
-            script.client.batch_execute("CHECKPOINT; SELECT pg_logical_emit_message(true, 'test', '')").unwrap();
-            query_integer(&mut script.client, &slot_count_sql) == 0
-        });
-    }
 }
 
 #[test]

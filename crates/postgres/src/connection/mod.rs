@@ -165,6 +165,7 @@ impl Connection {
         self.query_json(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; SELECT pg_backend_pid()")).await
     }
 
+    #[cfg(test)]
     pub fn get_url(&self) -> &PostgresUrl {
         &self.url
     }

@@ -190,7 +190,9 @@ pub(super) async fn compile_sources(
     let mut target = None;
     if let Some((id, source)) = &sources.target {
         connection.execute("SAVEPOINT target").await?;
-        let result = read_mapping(connection, config, source, previous, true, known_expressions).await;
+        // A deploy resolves every table name again.
+        let unbound_schema = Schema { names: None, ..previous.clone() };
+        let result = read_mapping(connection, config, source, &unbound_schema, true, known_expressions).await;
         target = Some((*id, separate_refusal(result)?));
         connection.execute("ROLLBACK TO target").await?;
     }
@@ -245,7 +247,8 @@ pub(super) async fn read_mapping(
     known_expressions: Option<&KnownExpressions>,
 ) -> Result<Arc<Mapping>> {
     let mut read_scope = async |scope| {
-        let catalog = Catalog::read_scope(connection, &config.slot_name, source, scope, known_expressions).await?;
+        let catalog =
+            Catalog::read_scope(connection, &config.slot_name, source, previous, scope, known_expressions).await?;
         // The session's thread has to send heartbeats meanwhile.
         let (files, previous) = (source.clone(), previous.clone());
         let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));

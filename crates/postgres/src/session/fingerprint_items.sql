@@ -4,9 +4,7 @@
 -- The texts cover the revisions of `catalog.sql`, and what else makes a table unfit for replication.
 (
     SELECT oid, xmax, concat_ws(' ',
-            -- Arguments are evaluated in order, so the role's path applies only to the call in between.
-            set_config('search_path', NULL, true), pg_table_is_visible(oid),
-            set_config('search_path', 'pg_catalog, pg_temp', true),
+            (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), has_schema_privilege(relnamespace, 'USAGE'),
             relreplident, relpersistence, relhassubclass, relrowsecurity, relfilenode, :relation_revision)
         FROM pg_class m WHERE oid = ANY(:relation_ids)
     UNION ALL SELECT attrelid, xmax, concat_ws(' ', attrelid, attnum, xmin)
@@ -19,11 +17,6 @@
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_publication WHERE pubname = :publication
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_event_trigger WHERE evtname = :event_trigger
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE proname = :event_trigger
-    -- The rows that decide whether another relation shadows a table.
-    UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_namespace WHERE nspname = ANY(:preceding_schemas)
-    UNION ALL SELECT 0, '0', unnest(ARRAY(
-            SELECT oid::text FROM pg_class WHERE relnamespace = n.oid AND relname = ANY(:table_names)))
-        FROM pg_namespace n WHERE nspname = ANY(:preceding_schemas)
     -- The first item already depends on these rows, which are listed for their `xmax`.
     UNION ALL SELECT c.oid, n.xmax, NULL FROM pg_namespace n JOIN pg_class c ON c.relnamespace = n.oid
         WHERE n.xmax <> '0' AND c.oid = ANY(:relation_ids)

@@ -7,7 +7,6 @@ mod backfill;
 mod catalog_watcher;
 pub(crate) mod continuity;
 mod link;
-mod name_guard;
 mod publication;
 mod refusal_timer;
 mod revert_guard;

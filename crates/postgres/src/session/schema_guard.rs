@@ -10,8 +10,8 @@
 //! wait. It takes no lock on a replicated table.
 //!
 //! An insert of a catalog row has no such trace. A new column or first inheritance child also updates the table's row, no
-//! row can hold a new enum label before it is visible, the event trigger reports a new partition or row filter, and
-//! [`NameGuard`] finds a relation that shadows a table.
+//! row can hold a new enum label before it is visible, and the event trigger reports a new partition or row filter. A new
+//! relation changes no query, since a table name keeps the schema that it was deployed with.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,8 +19,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use super::name_guard::{NameGuard, PROBE_SETTINGS_SQL};
-use super::revert_guard::{RevertGuard, TableStates};
+use super::revert_guard::{INDEX_SCAN_SETTINGS_SQL, RevertGuard, TableStates};
 use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
@@ -59,7 +58,7 @@ pub(super) struct SchemaGuard {
     object_hashes_sql: String,
     object_hashes: BTreeMap<u32, String>,
     pub reverts: RevertGuard,
-    /// The hash of the table states, and the result of the name probe, from before the last call of `RevertGuard::check_tables`.
+    /// The hash of the table states from before the last call of `RevertGuard::check_tables`.
     checked_states_hash: String,
     /// The transactions that have exceeded `PENDING_CHANGE_WAIT_MAX`.
     slow_xids: BTreeSet<String>,
@@ -114,21 +113,17 @@ impl SchemaGuard {
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
             .replace(":relation_ids", &relation_ids)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
-        let names = NameGuard::read(connection, tables).await?;
         let fingerprint_sql = include_str!("fingerprint.sql")
             .replace(":relation_ids", &relation_ids)
             .replace(":full_xid", include_str!("full_xid.sql"))
             .replace(":table_states", &reverts.build_summary_sql())
             .replace(":role_settings", &build_role_settings_sql())
-            .replace(":name_probe", &NameGuard::build_probe_sql())
             .replace(":fingerprint_items", &items_sql);
         let object_hashes_sql = format!(
             "SELECT coalesce(json_object_agg(object_id, hash), '{{}}') FROM (
                 SELECT object_id, sum(hashtextextended(item, 0))::text AS hash FROM\n{items_sql}
                 WHERE item IS NOT NULL GROUP BY object_id) objects"
         );
-        let fingerprint_sql = names.expand_sql(&fingerprint_sql);
-        let object_hashes_sql = names.expand_sql(&object_hashes_sql);
         Ok(Self {
             table_ids,
             fingerprint: connection.query_text(&fingerprint_sql).await?,
@@ -162,10 +157,10 @@ impl SchemaGuard {
     /// or its table is reported as altered.
     pub async fn check_catalog(&mut self, connection: &mut Connection) -> Result<GuardOutcome> {
         let mut result = self.read_fingerprint(connection).await?;
-        let changes = list_pending_changes(connection, &result).await?;
+        let changes = parse_pending_changes(&result)?;
         self.slow_xids.retain(|xid| changes.iter().any(|change| change.xid == *xid));
         let mut altered_table_ids = BTreeSet::new();
-        if !changes.is_empty() || has_hidden_name(&result)? {
+        if !changes.is_empty() {
             // Later transactions commit above the batch, and waiting for them too might never end.
             let undecided_xids = self.wait_for_decision(connection, &changes).await?;
             result = self.read_fingerprint(connection).await?;
@@ -179,7 +174,7 @@ impl SchemaGuard {
         Ok(GuardOutcome {
             check,
             has_changed: get_text(&result, 0, 0)? != self.fingerprint,
-            role_settings_hash: get_text(&result, 0, 5)?,
+            role_settings_hash: get_text(&result, 0, 4)?,
         })
     }
 
@@ -228,14 +223,12 @@ impl SchemaGuard {
     }
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
-        let result = connection.execute(&format!("{PROBE_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
-        let states_hash = format!("{} {}", get_text(&result, 0, 2)?, get_text(&result, 0, 4)?);
-        if states_hash != self.checked_states_hash || self.reverts.may_have_lost_name(connection).await? {
+        let result = connection.execute(&format!("{INDEX_SCAN_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
+        let states_hash = get_text(&result, 0, 2)?;
+        if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;
             self.checked_states_hash = states_hash;
         }
-        let oldest_xid = get_text(&result, 0, 3)?.split(':').next().and_then(|xid| xid.parse().ok());
-        self.reverts.set_counted_xid(oldest_xid.unwrap_or(0));
         Ok(result)
     }
 
@@ -243,24 +236,6 @@ impl SchemaGuard {
     pub async fn check_reverts(&mut self, connection: &mut Connection) -> Result<()> {
         self.read_fingerprint(connection).await.map(drop)
     }
-}
-
-fn has_hidden_name(result: &QueryResult) -> Result<bool> {
-    Ok(get_text(result, 0, 4)? != "0")
-}
-
-/// Returns the changes in the fingerprint's `result`, and those that may shadow a table.
-async fn list_pending_changes(connection: &mut Connection, result: &QueryResult) -> Result<Vec<PendingChange>> {
-    let mut changes = parse_pending_changes(result)?;
-    if has_hidden_name(result)? {
-        let xids = NameGuard::list_writers(connection).await?;
-        changes.extend(xids.into_iter().map(|xid| PendingChange {
-            xid,
-            object_id: ALL_TABLES_OBJECT_ID,
-            requires_lock: false,
-        }));
-    }
-    Ok(changes)
 }
 
 fn parse_pending_changes(result: &QueryResult) -> Result<Vec<PendingChange>> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use livejoin_data::Schema;
 
 use super::Session;
 use super::catalog_watcher::{LOCK_TIMEOUT_SQL, read_mapping};
@@ -74,15 +75,16 @@ impl Session<'_> {
         let publication = &self.config.slot_name;
         let table_states = RevertGuard::read_initial_states(&mut self.control, &mapping.tables, publication).await?;
         let lsn = self.create_slot(has_slot).await?;
-        let unused_ids = self.link.call(|ingest| ingest.get_deployed_schema().create_empty_successor()).await?;
+        let successor = self.link.call(|ingest| ingest.get_deployed_schema().create_empty_successor()).await?;
+        let Schema { names, settings, query_refusals, .. } = Schema::clone(mapping.application.get_schema());
+        let unused_ids = Schema { names, settings, ..successor };
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
-        let refusals = mapping.application.get_schema().query_refusals.clone();
         // A reload omits a locked table, so that the queries of the others continue.
         let no_expressions = (!is_strict).then(KnownExpressions::new);
         let mapping =
             read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, no_expressions.as_ref())
                 .await?;
-        let mapping = mapping.refuse_queries(refusals);
+        let mapping = mapping.refuse_queries(query_refusals);
         let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.has_complete_publication() || is_strict && !mapping.is_published() {
             return Err(SourceError::CatalogChanged);

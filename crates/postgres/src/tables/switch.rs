@@ -32,6 +32,11 @@ impl Tables {
         }
     }
 
+    /// Returns the live copy with the name of `mapping`, unless a deploy binds that name to another relation.
+    fn find_live_copy_of_relation(&self, mapping: &TableMapping) -> Option<&TableCopy> {
+        self.find_copy(&mapping.table.name, true).filter(|live| live.mapping.upstream.id == mapping.upstream.id)
+    }
+
     /// Returns the mapping for which the table `name` is copied. Deployed queries that wait precede a pending deploy.
     pub(super) fn find_staging_mapping(&self, name: &str) -> Option<&Arc<TableMapping>> {
         let is_awaited = self.find_copy(name, true).is_none() && !self.uncopyable_names.contains(name);
@@ -124,7 +129,7 @@ impl Tables {
         let id = ids.allocate_id();
         tracing::info!(table = mapping.table.name, cause = self.find_copy_cause(&mapping), "copying a table");
         self.copies.push(TableCopy::start_backfill(replica, id, mapping.clone(), snapshot));
-        if let Some(live) = self.find_copy(&mapping.table.name, true) {
+        if let Some(live) = self.find_live_copy_of_relation(&mapping) {
             replica.copy_child_indexes(live.id, id);
         }
         self.rebuild_routes();
@@ -215,8 +220,9 @@ impl Tables {
                 "switching to the copy of a table"
             );
             // While the live copy is exact, the staged one differs from it only in the columns that it has.
-            let exact_copy =
-                self.find_copy(&name, true).filter(|live| !live.revision.may_omit_value_of(&copy.revision));
+            let exact_copy = self
+                .find_live_copy_of_relation(&copy.mapping)
+                .filter(|live| !live.revision.may_omit_value_of(&copy.revision));
             let original_id = exact_copy.map(|live| live.original_id.unwrap_or(live.id));
             // The staged copy's snapshot may precede the catalog for which the live one waits.
             let change_lsn = self.find_copy(&name, true).and_then(|live| live.revision.collation_change_lsn);
