@@ -150,7 +150,7 @@ pub(crate) enum CatalogScope {
 }
 
 /// Returns the words of `sql` in lower case. `catalog.sql` has the same definition of a word.
-fn list_words(sql: &str) -> BTreeSet<String> {
+pub(crate) fn list_words(sql: &str) -> BTreeSet<String> {
     sql.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').map(str::to_ascii_lowercase).collect()
 }
 

@@ -11,12 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use livejoin_sql::Application;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::connection::{Connection, format_id_array, wrap_in_role_path};
+use crate::catalog::list_words;
+use crate::connection::{Connection, format_id_array, quote_literal, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::parse_tree::{UsedIds, analyze_statement, read_used_ids};
 use crate::setup::LOCK_NOT_AVAILABLE;
 
-pub(crate) const CANDIDATES_SQL: &str = include_str!("shadowing.sql");
+/// The built-in functions that have no row in `pg_proc`.
+const KEYWORD_FUNCTIONS_SQL: &str = "'coalesce', 'nullif', 'greatest', 'least', 'row', 'array', 'trim'";
 
 /// Defines `used` and `column_type` for the temporary view.
 const VIEW_DEPENDENCIES_SQL: &str = "
@@ -62,6 +64,26 @@ pub(crate) struct ShadowingCheck {
     candidates: Vec<(u32, u32)>,
     /// By the hash of the statement. Each repeated test would write the trees to PostgreSQL's log again.
     cached_trees: BTreeMap<u128, UsedIds>,
+    /// The keys of `ShadowingReport::lock_errors` in the newest report.
+    pub untested_query_names: BTreeSet<String>,
+}
+
+/// Returns `overload_items.sql` for the queries in `queries_sql`.
+pub(crate) async fn build_overload_items_sql(connection: &mut Connection, queries_sql: &str) -> Result<String> {
+    let words = quote_literal(&Vec::from_iter(list_words(queries_sql)).join(" "));
+    let sql = format!(
+        "SELECT json_build_array(
+            ARRAY(SELECT word FROM unnest(words) word WHERE word IN ({KEYWORD_FUNCTIONS_SQL})
+                OR EXISTS (SELECT FROM pg_proc WHERE proname = word AND oid < 16384))::text,
+            ARRAY(SELECT typname FROM pg_type WHERE typname = ANY(words) AND oid < 16384)::text,
+            ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')::text)
+        FROM CAST(string_to_array({words}, ' ') AS name[]) words"
+    );
+    let [function_names, type_names, base_type_ids]: [String; 3] = connection.query_json(&sql).await?;
+    Ok(include_str!("overload_items.sql")
+        .replace(":function_names", &quote_literal(&function_names))
+        .replace(":type_names", &quote_literal(&type_names))
+        .replace(":base_type_ids", &quote_literal(&base_type_ids)))
 }
 
 impl ShadowingCheck {
@@ -94,6 +116,7 @@ impl ShadowingCheck {
         application: &Application,
     ) -> Result<ShadowingReport> {
         let mut report = ShadowingReport::default();
+        self.untested_query_names.clear();
         self.read_candidates(connection).await?;
         if self.candidates.is_empty() {
             return Ok(report);
@@ -116,13 +139,15 @@ impl ShadowingCheck {
                 _ => batches.extend(batch.chunks(batch.len().div_ceil(2))),
             }
         }
+        self.untested_query_names.extend(report.lock_errors.keys().cloned());
         Ok(report)
     }
 
     async fn read_candidates(&mut self, connection: &mut Connection) -> Result<()> {
+        let candidates_sql = include_str!("shadowing.sql").replace(":keyword_functions", KEYWORD_FUNCTIONS_SQL);
         let sql = format!(
             "SELECT coalesce(json_agg(ARRAY[class::oid::bigint, id::bigint] ORDER BY class, id), '[]')
-            FROM ({CANDIDATES_SQL}) candidate"
+            FROM ({candidates_sql}) candidate"
         );
         let candidates = connection.query_json_on_role_path(&sql).await?;
         if self.candidates != candidates || self.cached_trees.len() >= CACHED_TREE_COUNT_MAX {

@@ -7,7 +7,7 @@ WITH own_type AS (
 SELECT 'pg_proc'::regclass AS class, oid AS id FROM pg_proc p
     WHERE oid >= 16384 AND NOT proargtypes::oid[] && ARRAY(TABLE own_type)
         AND (EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384)
-            OR proname IN ('coalesce', 'nullif', 'greatest', 'least', 'row', 'array', 'trim'))
+            OR proname IN (:keyword_functions))
         AND pg_function_is_visible(oid)
 UNION SELECT 'pg_operator'::regclass, oid FROM pg_operator o
     WHERE oid >= 16384 AND NOT ARRAY[oprleft, oprright] && ARRAY(TABLE own_type)

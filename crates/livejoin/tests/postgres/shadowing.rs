@@ -1,9 +1,10 @@
 //! Tables and overloads that are created under the names that a deployed query uses.
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_command};
-use crate::database::{Database, query_rows};
+use crate::database::{Database, query_flush_lsn, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
+use crate::snapshot_races::OpenTransaction;
 
 #[test]
 fn keep_the_schema_of_a_table_name_until_the_next_deploy() {
@@ -31,4 +32,60 @@ fn keep_the_schema_of_a_table_name_until_the_next_deploy() {
     database.execute("INSERT INTO postgres.items VALUES (101, 1)");
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
     assert_eq!(recorder.get_reset_count(), 1);
+}
+
+const OVERLOAD_SCHEMA_SQL: &str = "CREATE TYPE level AS ENUM ('low');
+    CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar DEFAULT 'Bug', level level DEFAULT 'low');
+    CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint);
+    CREATE FUNCTION is_similar(varchar, varchar) RETURNS boolean RETURN false;
+    CREATE FUNCTION format_level(level) RETURNS json RETURN '0'::json";
+const OVERLOAD_SQL: &str = "CREATE FUNCTION lower(varchar) RETURNS text RETURN 'overload'";
+
+#[track_caller]
+fn wait_for_refusal_without_rows(script: &Script) {
+    script.cluster.wait_until("the query is refused", || {
+        assert!(script.recorder.get_rows().is_empty(), "a commit after the change of the catalog was delivered");
+        script.recorder.get_refusal().is_some()
+    });
+}
+
+#[test]
+fn deliver_no_commit_after_a_new_overload() {
+    for (query_sql, overload_sql) in [
+        ("SELECT lower(name) FROM items", OVERLOAD_SQL),
+        (
+            "SELECT name IN (name) AS is_equal FROM items",
+            "CREATE OPERATOR = (function = is_similar, leftarg = varchar, rightarg = varchar)",
+        ),
+        ("SELECT to_json(level) FROM items", "CREATE CAST (level AS json) WITH FUNCTION format_level"),
+    ] {
+        let script = Script::start(OVERLOAD_SCHEMA_SQL, query_sql, &["--primary-arg=--migration-timeout=200ms"]);
+        script.recorder.expect_refusal();
+        script.database.execute(&format!("{overload_sql}; INSERT INTO items VALUES (1, 1)"));
+        wait_for_refusal_without_rows(&script);
+    }
+}
+
+#[test]
+fn deliver_no_commit_after_a_new_overload_while_a_table_of_the_query_is_locked() {
+    let query_sql = "SELECT lower(name) FROM items LEFT JOIN notes USING (team_id)";
+    let script = Script::start(OVERLOAD_SCHEMA_SQL, query_sql, &["--primary-arg=--migration-timeout=0s"]);
+    script.recorder.expect_refusal();
+    let lock_holder = OpenTransaction::start(&script.database, "LOCK notes");
+    script.database.execute(&format!("{OVERLOAD_SQL}; INSERT INTO items VALUES (1, 1)"));
+    let lsn = query_flush_lsn(&mut script.database.server.connect());
+    script.cluster.wait_until("the log has the row", || script.cluster.wait_for_status("").version.position >= lsn);
+    lock_holder.commit();
+    wait_for_refusal_without_rows(&script);
+}
+
+#[test]
+fn keep_the_queries_of_other_tables_live_after_a_new_overload() {
+    let (database, query_sql) = (Database::start(OVERLOAD_SCHEMA_SQL), "SELECT id FROM notes");
+    let queries_sql = format!("{query_sql};\n-- name: overloaded\nSELECT lower(name) FROM items");
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=1h"]].concat();
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, &arguments);
+    let mut script = Script::attach(database, cluster, query_sql);
+    script.check_followed(&format!("{OVERLOAD_SQL}; INSERT INTO notes VALUES (1, 1)"));
+    script.check_results();
 }

@@ -41,6 +41,8 @@ pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
     shadowing: ShadowingCheck,
+    /// Whether the overloads have changed since every query was last tested for them.
+    has_untested_overloads: bool,
     /// When to read the catalog although the guard reports no change.
     read_at: Option<Instant>,
     /// Set while a lock keeps the catalog from being read, or a refusal is delayed.
@@ -63,6 +65,7 @@ impl CatalogWatcher {
         Self {
             guard,
             shadowing: ShadowingCheck::default(),
+            has_untested_overloads: false,
             read_at,
             is_blocked: false,
             mapping: sources.current.clone(),
@@ -102,7 +105,18 @@ impl CatalogWatcher {
         if self.is_blocked {
             check.altered_table_ids.extend(self.guard.list_changed_tables(connection).await?);
         }
+        if self.has_untested_overloads {
+            check.altered_table_ids.extend(self.list_untested_tables());
+        }
         Ok(check)
+    }
+
+    /// Returns PostgreSQL's ids of the tables of the queries that a lock has kept from being tested for overloads.
+    fn list_untested_tables(&self) -> impl Iterator<Item = u32> {
+        let names = self.shadowing.untested_query_names.iter();
+        let queries = names.filter_map(|name| self.mapping.application.get_query(name).ok());
+        let table_ids = BTreeSet::from_iter(queries.flat_map(|query| query.list_used_columns().into_keys()));
+        self.mapping.tables.iter().filter(move |it| table_ids.contains(&it.table.id)).map(|it| it.upstream.id)
     }
 
     async fn report_reverts(&mut self, link: &SourceLink) -> Result<()> {
@@ -137,6 +151,8 @@ impl CatalogWatcher {
             return Ok(());
         }
         let (sources, guard) = result?;
+        self.has_untested_overloads |= !guard.has_same_overloads(&self.guard);
+        self.has_untested_overloads &= !self.shadowing.untested_query_names.is_empty();
         self.read_at = sources.has_error().then_some(retry_at);
         self.settings.send_replace(sources.current.settings.clone());
         let needed_ids = list_needed_relation_ids(&sources);
@@ -150,8 +166,9 @@ impl CatalogWatcher {
         if is_refusal_delayed {
             self.read_at = Some(Instant::now() + compute_retry_interval(started_at.elapsed(), true));
         }
-        // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that.
-        if is_refusal_delayed && has_new_refusal && sources.target.is_none() {
+        // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that, and after a
+        // change of the overloads every table would.
+        if is_refusal_delayed && has_new_refusal && sources.target.is_none() && guard.has_same_overloads(&self.guard) {
             self.is_blocked = true;
             return Ok(());
         }

@@ -1,5 +1,6 @@
 -- The catalog rows that the relations :relation_ids with the enums :enum_ids depend on: for each, the id of the relation
--- or enum (0 for all of them), the transaction that has updated or deleted it, and a text that changes with it.
+-- or enum (0 for all of them, 1 for overloads), the transaction that has updated or deleted it, and a text that
+-- changes with it.
 --
 -- The texts cover the revisions of `catalog.sql`, and what else makes a table unfit for replication.
 (
@@ -17,6 +18,7 @@
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_publication WHERE pubname = :publication
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_event_trigger WHERE evtname = :event_trigger
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE proname = :event_trigger
+    UNION ALL SELECT 1, '0', item FROM (:overload_items) overload_items
     -- The first item already depends on these rows, which are listed for their `xmax`.
     UNION ALL SELECT c.oid, n.xmax, NULL FROM pg_namespace n JOIN pg_class c ON c.relnamespace = n.oid
         WHERE n.xmax <> '0' AND c.oid = ANY(:relation_ids)

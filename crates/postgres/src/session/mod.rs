@@ -280,6 +280,10 @@ async fn replicate_tables(
         None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
     };
     let mut watcher = CatalogWatcher::new(guard, &compiled, target);
+    if proof.is_none() {
+        // The queries were tested for overloads before the snapshot, whose catalog the guard has.
+        watcher.request_read();
+    }
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
     let server = StreamServer { identity: server, flush_lsn, is_wal_readable: retry.is_wal_readable == Some(true) };

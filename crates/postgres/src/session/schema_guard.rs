@@ -26,6 +26,7 @@ use crate::connection::{Connection, QueryResult, format_id_array, get_text, quot
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
+use crate::shadowing::build_overload_items_sql;
 use crate::tables::CatalogCheck;
 
 const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -49,6 +50,8 @@ const MAY_BE_COMMITTING_SQL: &str = "EXISTS (
 
 /// The object of the catalog rows that every table depends on.
 const ALL_TABLES_OBJECT_ID: u32 = 0;
+/// The object of the rows of `overload_items.sql`, on which a query of any table may depend.
+const OVERLOADS_OBJECT_ID: u32 = 1;
 
 pub(super) struct SchemaGuard {
     /// The watched tables, by the id of each of their relations and enums.
@@ -98,7 +101,7 @@ impl SchemaGuard {
             let relations = mapping.upstream.relations.iter().map(|relation| relation.id);
             let enums = enums.inspect(|id| _ = enum_ids.insert(*id));
             let relations = relations.inspect(|id| _ = relation_ids.insert(*id));
-            for object_id in relations.chain(enums).chain([ALL_TABLES_OBJECT_ID]) {
+            for object_id in relations.chain(enums).chain([ALL_TABLES_OBJECT_ID, OVERLOADS_OBJECT_ID]) {
                 table_ids.entry(object_id).or_default().insert(mapping.upstream.id);
             }
         }
@@ -110,8 +113,10 @@ impl SchemaGuard {
         }
         let reverts = RevertGuard::new(tables, publication, table_states);
         let relation_ids = format_id_array(relation_ids.into_iter());
+        let queries_sql = Vec::from_iter(mappings.iter().map(|it| it.application.get_queries_sql())).join("\n");
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
             .replace(":relation_ids", &relation_ids)
+            .replace(":overload_items", &build_overload_items_sql(connection, &queries_sql).await?)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
         let fingerprint_sql = include_str!("fingerprint.sql")
             .replace(":relation_ids", &relation_ids)
@@ -138,6 +143,10 @@ impl SchemaGuard {
 
     pub fn get_fingerprint(&self) -> &str {
         &self.fingerprint
+    }
+
+    pub fn has_same_overloads(&self, other: &Self) -> bool {
+        self.object_hashes.get(&OVERLOADS_OBJECT_ID) == other.object_hashes.get(&OVERLOADS_OBJECT_ID)
     }
 
     /// Must precede the checks on the same connection.

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
 use crate::settings::build_defaults_sql;
-use crate::shadowing::CANDIDATES_SQL;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -29,8 +28,7 @@ const TARGET_SQL: &str = "SELECT json_build_object(
     'role_settings_hash', :role_settings,
     'is_in_recovery', pg_is_in_recovery(),
     'session_defaults', :session_defaults,
-    'settings', ARRAY[current_setting('search_path'), current_setting('bytea_output'), current_setting('lc_monetary')],
-    'shadowing_hash', (SELECT coalesce(sum(id::bigint), 0) FROM (:candidates) candidate))";
+    'settings', ARRAY[current_setting('search_path'), current_setting('bytea_output'), current_setting('lc_monetary')])";
 
 /// The server of a connection, and the settings that select tables and text forms.
 #[derive(Debug, PartialEq, Eq, Deserialize)]
@@ -41,8 +39,6 @@ pub(super) struct Target {
     /// The settings that query results depend on, by name.
     session_defaults: BTreeMap<String, String>,
     settings: Vec<String>,
-    /// Changes with the user-defined objects that may take the place of built-in ones.
-    shadowing_hash: u64,
 }
 
 impl Target {
@@ -107,10 +103,7 @@ impl Target {
 }
 
 fn build_target_sql() -> String {
-    TARGET_SQL
-        .replace(":session_defaults", &build_defaults_sql())
-        .replace(":role_settings", &build_role_settings_sql())
-        .replace(":candidates", CANDIDATES_SQL)
+    TARGET_SQL.replace(":session_defaults", &build_defaults_sql()).replace(":role_settings", &build_role_settings_sql())
 }
 
 /// Returns the JSON value that `sql` selects on a new connection.
