@@ -8,8 +8,14 @@ use crate::error::{Result, abbreviate_input};
 use crate::text::collect_array;
 use crate::{DataType, Datum, EvaluationError, Row, append_text, parse_text};
 
-pub(crate) fn parse_array<'a>(text: &str, element_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
-    let elements = split_elements(text).ok_or_else(|| {
+/// `reads_nulls` is the setting `array_nulls`: whether an unquoted `NULL` is a null element, and not that text.
+pub(crate) fn parse_array<'a>(
+    text: &str,
+    element_type: &DataType,
+    reads_nulls: bool,
+    arena: &'a Bump,
+) -> Result<Datum<'a>> {
+    let elements = split_elements(text, reads_nulls).ok_or_else(|| {
         let hint = "only one-dimensional arrays with lower bound 1 are supported";
         EvaluationError::InvalidInput(format!("malformed array literal: \"{}\"; {hint}", abbreviate_input(text)).into())
     })?;
@@ -20,7 +26,7 @@ pub(crate) fn parse_array<'a>(text: &str, element_type: &DataType, arena: &'a Bu
     collect_array(datums, arena)
 }
 
-fn split_elements(text: &str) -> Option<Vec<Option<String>>> {
+fn split_elements(text: &str, reads_nulls: bool) -> Option<Vec<Option<String>>> {
     let mut rest = text.trim_ascii().strip_prefix('{')?.trim_ascii_start();
     let mut elements = Vec::new();
     if rest == "}" {
@@ -31,7 +37,7 @@ fn split_elements(text: &str) -> Option<Vec<Option<String>>> {
         elements.push(if rest.starts_with('"') {
             Some(read_quoted_element(&mut characters)?)
         } else {
-            read_unquoted_element(&mut characters)?
+            read_unquoted_element(&mut characters, reads_nulls)?
         });
         match characters.as_str().trim_ascii_start() {
             "}" => return Some(elements),
@@ -53,7 +59,7 @@ fn read_quoted_element(characters: &mut Chars<'_>) -> Option<String> {
 }
 
 /// Returns `None` for malformed input, and `Some(None)` for NULL.
-fn read_unquoted_element(characters: &mut Chars<'_>) -> Option<Option<String>> {
+fn read_unquoted_element(characters: &mut Chars<'_>, reads_nulls: bool) -> Option<Option<String>> {
     let (mut element, mut trimmed_length, mut has_escape) = (String::new(), 0, false);
     while !characters.as_str().starts_with([',', '}']) {
         let character = characters.next().filter(|character| !matches!(character, '"' | '{'))?;
@@ -64,7 +70,8 @@ fn read_unquoted_element(characters: &mut Chars<'_>) -> Option<Option<String>> {
         }
     }
     element.truncate(trimmed_length);
-    (trimmed_length > 0).then(|| (has_escape || !element.eq_ignore_ascii_case("null")).then_some(element))
+    let is_null = reads_nulls && !has_escape && element.eq_ignore_ascii_case("null");
+    (trimmed_length > 0).then(|| (!is_null).then_some(element))
 }
 
 pub(crate) fn append_array(output: &mut Vec<u8>, elements: Row<'_>) {

@@ -6,6 +6,7 @@ use std::fmt;
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 
+use crate::array_text::parse_array;
 use crate::datetime::{
     append_timestamp, check_timestamp, convert_date_to_timestamp, format_offset, is_infinite, parse_instant,
 };
@@ -135,6 +136,7 @@ impl SessionSettings {
     /// Returns whether the text form of `data_type` is read differently than under the default settings.
     pub(crate) fn affects_input(&self, data_type: &DataType) -> bool {
         match data_type.get_element_type().unwrap_or(data_type) {
+            _ if data_type.get_element_type().is_some() && !self.reads_array_nulls() => true,
             DataType::TimestampTz(_) => !self.time_zone.is_utc(),
             DataType::Interval => self.has_sql_standard_intervals(),
             _ => false,
@@ -152,7 +154,16 @@ impl SessionSettings {
         if !self.affects_input(data_type) {
             return Ok(datum);
         }
-        self.cast_datum(parse(&get_text_type(data_type))?, data_type, arena)
+        // The input of an array is its text form, or a list of elements.
+        match parse(&DataType::Text) {
+            Ok(text) => self.cast_datum(text, data_type, arena),
+            _ if !self.affects_input(data_type.get_element_type().unwrap_or(data_type)) => Ok(datum),
+            _ => self.cast_datum(parse(&get_text_type(data_type))?, data_type, arena),
+        }
+    }
+
+    fn reads_array_nulls(&self) -> bool {
+        !self.unsupported_values.contains_key(&Setting::ArrayNulls)
     }
 
     fn has_sql_standard_intervals(&self) -> bool {
@@ -167,8 +178,9 @@ impl SessionSettings {
                 return collect_array(elements.iter().map(|it| self.cast_datum(it, element_type, arena)), arena);
             }
             (Datum::Array(_), _) => self.cast_datum(datum, &DataType::Text.into_array(), arena)?,
-            (Datum::Text(_), DataType::Array(_)) => {
-                return self.cast_datum(cast_datum(datum, &DataType::Text.into_array(), arena)?, target, arena);
+            (Datum::Text(text), DataType::Array(_)) => {
+                let elements = parse_array(decode_utf8(text), &DataType::Text, self.reads_array_nulls(), arena)?;
+                return self.cast_datum(elements, target, arena);
             }
             (Datum::Text(text), DataType::TimestampTz(_)) => {
                 Datum::TimestampTz(parse_instant(decode_utf8(text), zone)?)
@@ -237,5 +249,33 @@ impl SessionSettings {
         let mut text = Vec::new();
         append_timestamp(&mut text, local_time, Some(separator), &format_offset(offset_seconds, is_json));
         allocate_bytes(text, arena).map(Datum::Text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{append_json, parse_json};
+
+    #[test]
+    fn parse_an_array_parameter_without_array_nulls() {
+        let unsupported_values = BTreeMap::from([(Setting::ArrayNulls, "off".to_owned())]);
+        let (settings, arena) = (SessionSettings { unsupported_values, ..SessionSettings::default() }, Bump::new());
+        for (element_type, input, expected_json) in [
+            (DataType::Text, r#""{a,Null}""#, Some(r#"["a","Null"]"#)),
+            (DataType::Text, r#"["a",null]"#, Some(r#"["a",null]"#)),
+            (DataType::Text, "null", Some("null")),
+            (DataType::Integer, "[1,null]", Some("[1,null]")),
+            (DataType::Integer, r#""{1,NULL}""#, None),
+        ] {
+            let json = serde_json::from_str(input).unwrap();
+            let parse = |data_type: &DataType| parse_json(json, data_type, &arena);
+            let output = settings.parse_parameter(&element_type.into_array(), parse, &arena).ok().map(|datum| {
+                let mut output = Vec::new();
+                append_json(&mut output, datum);
+                String::from_utf8(output).unwrap()
+            });
+            assert_eq!(output.as_deref(), expected_json, "{input}");
+        }
     }
 }

@@ -77,7 +77,7 @@ pub fn parse_text<'a>(text: &'a str, data_type: &DataType, arena: &'a Bump) -> R
         DataType::Interval => Datum::Interval(interval::parse_interval(text)?),
         DataType::Json => jsonb::validate_json(text).map(|()| Datum::Json(text.as_bytes()))?,
         DataType::Jsonb => Datum::Jsonb(allocate_bytes(jsonb::canonicalize_jsonb(text)?, arena)?),
-        DataType::Array(element_type) => return array_text::parse_array(text, element_type, arena),
+        DataType::Array(element_type) => return array_text::parse_array(text, element_type, true, arena),
     };
     apply_constraints(datum, data_type, arena)
 }

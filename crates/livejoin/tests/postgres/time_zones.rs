@@ -94,6 +94,15 @@ fn refuse_only_the_queries_that_depend_on_an_unsupported_setting() {
     }
 }
 
+#[test]
+fn cast_text_to_an_array_without_array_nulls() {
+    let setup_sql = "ALTER DATABASE postgres SET array_nulls = off; UPDATE items SET zone = '{a,Null}'";
+    let database = Database::start(&format!("{SCHEMA} {setup_sql}"));
+    let query_sql = "SELECT zone::text[] AS a, $${NULL}$$::text[] AS b, ARRAY['NULL'] = E'{NULL}' AS c FROM items";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    assert_eq!(Recorder::start(&cluster).get_rows(), query_rows(&mut database.server.connect(), query_sql));
+}
+
 /// PostgreSQL 18 changed this result.
 #[test]
 fn extract_the_quarter_of_a_negative_interval_as_the_database_does() {
