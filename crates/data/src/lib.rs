@@ -38,8 +38,8 @@ pub use clock::{
     CLOCK_INPUT, CLOCK_KEY, CLOCK_STREAM, CLOCK_TABLE, decode_clock_row, encode_clock_row, get_clock_table,
 };
 pub use collation::{
-    CaseConversion, Collation, CollationDefinition, CollationProvider, Collations, ForeignType, GlibcFallback, Probe,
-    ProbeResult, TextCast,
+    CaseConversion, Collation, CollationDefinition, CollationProvider, Collations, ForeignType, Probe, ProbeResult,
+    TextCast,
 };
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};

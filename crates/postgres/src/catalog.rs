@@ -131,7 +131,8 @@ pub(crate) struct CatalogType {
     /// Whether the elements belong to a domain with a type modifier.
     #[serde(default)]
     pub has_domain_element: bool,
-    /// Whether a value's text form is independent of other catalog rows, whose changes the stream does not report.
+    /// Whether a value's text form is known to be independent of other catalog rows and of unknown settings, whose changes
+    /// the stream does not report.
     pub has_stable_text: bool,
     pub labels: Option<Vec<String>>,
     /// Of an enum's labels, or of the setting that selects the text form.
@@ -175,18 +176,19 @@ fn format_table_bindings(schema: &Schema) -> String {
 impl Catalog {
     /// Waits for locked tables only if a query of `source` reads a generated column of one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
-        Self::read_scope(connection, publication, source, &Schema::default(), CatalogScope::AllTables, None).await
+        Self::read_scope(connection, publication, source, None, CatalogScope::AllTables, None).await
     }
 
     /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing. Without
     /// `known_expressions`, it waits as `read` does.
     ///
-    /// The unqualified table names of `deployed` keep their schemas.
+    /// The unqualified table names of `deployed` keep their schemas. Without `deployed`, the result only shows whether the
+    /// queries compile: see `read_settings`.
     pub async fn read_scope(
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
-        deployed: &Schema,
+        deployed: Option<&Schema>,
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
@@ -207,7 +209,7 @@ impl Catalog {
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
-        deployed: &Schema,
+        deployed: Option<&Schema>,
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
@@ -218,7 +220,7 @@ impl Catalog {
             .replace(":has_all_tables", &(scope == CatalogScope::AllTables).to_string())
             .replace(":query_words", &quote_literal(&words))
             .replace(":qualified_names", &quote_literal(&names))
-            .replacen(":table_bindings", &format_table_bindings(deployed), 1);
+            .replacen(":table_bindings", &format_table_bindings(deployed.unwrap_or(&Schema::default())), 1);
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         for CatalogColumn { generation, revision, .. } in catalog.tables.iter_mut().flat_map(|table| &mut table.columns)
         {
@@ -229,7 +231,8 @@ impl Catalog {
         mark_reused_names(connection, &mut catalog.tables).await?;
         mark_former_labels(connection, &mut catalog.tables).await?;
         count_row_versions(connection, &mut catalog.tables).await?;
-        catalog.settings = read_settings(connection, &catalog, source).await?;
+        let deployed_zones = deployed.map(|schema| &schema.settings.named_zones);
+        catalog.settings = read_settings(connection, &catalog, source, deployed_zones).await?;
         catalog.text = TextCatalog::read(connection, &source.list_collation_names()).await?;
         Ok(catalog)
     }

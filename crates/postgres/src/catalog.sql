@@ -111,7 +111,11 @@ SELECT json_build_object(
                                 WHERE step.is_array AND step_type.typtype = 'd'),
                             'has_stable_text', CASE WHEN typnamespace = 'pg_catalog'::regnamespace
                                 THEN typtype <> 'c' AND typname !~ '^(reg|aclitem$)'
-                                ELSE typtype = 'b' AND typcategory <> 'A' END,
+                                -- Any other output function may read a setting or a table.
+                                ELSE typtype = 'b' AND (SELECT prosrc FROM pg_proc p WHERE p.oid = typoutput) IN (
+                                    'textout', 'hstore_out', 'ltree_out', 'lquery_out', 'ltxtq_out', 'cube_out', 'seg_out',
+                                    'isn_out', 'ean13_out', 'vector_out', 'halfvec_out', 'sparsevec_out', 'LWGEOM_out',
+                                    'geography_out') END,
                             'revision', CASE oid
                                 -- A setting selects these text forms.
                                 WHEN 'bytea'::regtype THEN nullif(current_setting('bytea_output'), 'hex')

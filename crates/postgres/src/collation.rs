@@ -2,12 +2,9 @@
 //!
 //! Every process that compiles a query compares its own library with these answers; see [`livejoin_data::Collation`].
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::collections::BTreeSet;
 
-use livejoin_data::{
-    CollationDefinition, CollationProvider, Collations, ForeignType, GlibcFallback, Probe, ProbeResult, TextCast,
-};
+use livejoin_data::{CollationDefinition, CollationProvider, Collations, ForeignType, Probe, ProbeResult, TextCast};
 use serde::Deserialize;
 
 use crate::catalog::CatalogType;
@@ -108,9 +105,9 @@ impl CatalogCollation {
                 definition.version.clone_from(&self.version);
                 let result = self.run_probe(connection).await?;
                 definition.probe_checksum = Some(result.compute_checksum());
-                if self.provider == 'c' && self.version.as_deref().is_none_or(GlibcFallback::supports_version) {
-                    definition.glibc_fallback = Some(self.read_glibc_fallback(connection, &definition, &result).await?);
-                }
+                // PostgreSQL reports no version for `C` and `C.UTF-8`. The probe's strings are in the order of their bytes.
+                let has_byte_order = self.provider == 'c' && self.version.is_none() && result.order.is_sorted();
+                definition.fallback_provider = has_byte_order.then(|| result.build_builtin_provider());
             }
             CollationProvider::Builtin { .. } => {
                 let result = ProbeResult { initcap: String::new(), ..self.run_probe(connection).await? };
@@ -153,30 +150,6 @@ impl CatalogCollation {
         }
     }
 
-    /// The database sorts 58,000 characters, so a process asks once per `definition`.
-    async fn read_glibc_fallback(
-        &self,
-        connection: &mut Connection,
-        definition: &CollationDefinition,
-        probe: &ProbeResult,
-    ) -> Result<GlibcFallback> {
-        static FALLBACKS: Mutex<BTreeMap<CollationDefinition, GlibcFallback>> = Mutex::new(BTreeMap::new());
-        let lock_fallbacks = || FALLBACKS.lock().expect("no holder panics");
-        if let Some(fallback) = lock_fallbacks().get(definition) {
-            return Ok(fallback.clone());
-        }
-        let characters = quote_literal(&String::from_iter(GlibcFallback::list_characters()));
-        let sql = format!(
-            "SELECT to_json(ARRAY(
-                SELECT text FROM string_to_table({characters}, NULL) text
-                ORDER BY text COLLATE {}, text COLLATE pg_catalog.\"C\"))",
-            self.qualified_name
-        );
-        let fallback = GlibcFallback::new(probe, &connection.query_json::<Vec<char>>(&sql).await?);
-        lock_fallbacks().insert(definition.clone(), fallback.clone());
-        Ok(fallback)
-    }
-
     async fn run_probe(&self, connection: &mut Connection) -> Result<ProbeResult> {
         let Probe { order_texts, case_text } = Probe::get();
         let order_texts = quote_literal(&serde_json::to_string(order_texts).expect("the probe has only strings"));
@@ -190,5 +163,27 @@ impl CatalogCollation {
             FROM (SELECT {case_text}::text COLLATE {collation} AS text) probe"
         );
         connection.query_json(&sql).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::Collation;
+    use livejoin_test_postgres::TestPostgres;
+
+    use super::*;
+
+    #[test]
+    fn accept_another_glibc_only_for_a_byte_order() {
+        let server = TestPostgres::start_with_collation("en_US.utf8", &[]);
+        let read_catalog = async {
+            let mut connection = Connection::open_for_queries(&server.get_url().parse()?, "test").await?;
+            Ok(TextCatalog::read(&mut connection, &["C.utf8".to_owned()]).await?)
+        };
+        let Collations { default, named, .. } = livejoin_runtime::block_on_local(read_catalog).unwrap().collations;
+        let other_version = CollationDefinition { version: Some("2.29".to_owned()), ..default };
+        assert!(Collation::load(&other_version).get_problem().is_some_and(|it| it.contains("needs glibc 2.29")));
+        let other_case_tables = CollationDefinition { probe_checksum: Some(0), ..named["C.utf8"].clone() };
+        assert_eq!(Collation::load(&other_case_tables).get_problem(), None);
     }
 }

@@ -419,7 +419,9 @@ fn build_table(
             let cause = if column.data_type.has_stable_text {
                 format!("type {type_name} is not supported; declare it as text in schema.sql to read its text form")
             } else {
-                format!("type {type_name} is not supported, even as text, because DDL can change its text form")
+                format!(
+                    "type {type_name} is not supported, even as text, because a setting or DDL can change its text form"
+                )
             };
             unsupported.push(UnsupportedObject::Column {
                 table: name.clone(),

@@ -220,7 +220,8 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
         Err(error) => return build_error_response(StatusCode::BAD_REQUEST, "invalid_request", &error.to_string()),
     };
     let order_guard = service.deploy_order.lock().await;
-    _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), queries.clone())).await;
+    let settings = service.source.call(|source, _| source.get_deployed_settings()).await.unwrap_or_default();
+    _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), queries.clone(), settings)).await;
     let files =
         ApplicationSource { schema_sql: schema.unwrap_or_default(), queries_sql: queries, config_toml: configuration };
     let request = service.source.call(move |source, environment| {

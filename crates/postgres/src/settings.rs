@@ -2,13 +2,16 @@
 //!
 //! PostgreSQL does not expose its tzdata, so the rules are measured: see `zone_transitions.sql`. The library's
 //! transitions only say where to look. They save the bisection, and find a period that is shorter than the sampling step.
+//!
+//! A query that computes a name can use any zone, and measuring them all completely takes too long for a reconnect. So a
+//! zone keeps its deployed rules if coarse samples agree with them, until `watch_zone_rules` has measured it again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use livejoin_data::{SessionSettings, Setting, Transition, ZoneRules, list_library_transitions};
+use livejoin_data::{NamedZones, SessionSettings, Setting, Transition, ZoneRules, list_library_transitions};
 use livejoin_sql::{ApplicationSource, ZoneReferences};
 use serde::{Deserialize, Serialize};
 
@@ -17,14 +20,15 @@ use crate::connection::{Connection, PostgresUrl, quote_literal};
 use crate::error::{Result, SourceError};
 
 const SECONDS_PER_DAY: i64 = 86_400;
-/// For the session's zone and for those that a query names. No period of tzdata is shorter.
-const FINE_STEP_SECONDS: i64 = 3 * SECONDS_PER_DAY;
-/// For the other zones, which are read only if a query computes a name.
+/// For the session's zone and for those that a query names.
+const DAILY_STEP_SECONDS: i64 = SECONDS_PER_DAY;
+/// For the other zones. PostgreSQL's `DetermineTimeZoneOffset` itself requires that no period is shorter.
+const COMPLETE_STEP_SECONDS: i64 = 2 * SECONDS_PER_DAY;
 const COARSE_STEP_SECONDS: i64 = 90 * SECONDS_PER_DAY;
 /// A change of a setting is noticed by `Target`. An update of the server's tzdata is noticed within twice this time.
 const RULES_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
-const PREFETCH_TIMEOUT: Duration = Duration::from_secs(15);
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Enough for the deployed application and the pending ones.
 const CACHED_SETTINGS_COUNT_MAX: usize = 4;
@@ -44,6 +48,8 @@ pub(crate) fn build_defaults_sql() -> String {
 pub(crate) struct UpstreamSettings {
     pub settings: Arc<SessionSettings>,
     references: ZoneReferences,
+    /// Whether a zone may have only coarse samples, so that the settings must not be deployed.
+    is_coarse: bool,
 }
 
 /// Measuring every zone takes seconds, and the catalog is read after each schema change and reconnect.
@@ -56,13 +62,29 @@ struct Measurement {
     time: Instant,
     /// The oldest first.
     settings: VecDeque<UpstreamSettings>,
-    /// By the name of the zone and `ZoneRequest::step`.
-    zone_offsets: BTreeMap<(String, i64), Arc<ZoneOffsets>>,
+    /// The result with the shortest step, by the name of the zone.
+    zone_offsets: BTreeMap<String, Arc<ZoneOffsets>>,
 }
 
 impl Measurement {
     fn new(inputs: MeasurementInputs) -> Self {
         Self { inputs, time: Instant::now(), settings: VecDeque::new(), zone_offsets: BTreeMap::new() }
+    }
+
+    /// Measures each zone in `steps` that has no result with at most its step.
+    async fn measure_zones(&mut self, connection: &mut Connection, mut steps: BTreeMap<String, i64>) -> Result<()> {
+        steps.retain(|name, step| self.zone_offsets.get(name).is_none_or(|offsets| offsets.step > *step));
+        let requests = Vec::from_iter(steps.iter().enumerate().map(|(index, (name, &step))| ZoneRequest {
+            index,
+            name: Some(name.clone()),
+            step,
+            hints: list_hints(name),
+        }));
+        if !requests.is_empty() {
+            let offsets = read_offsets(connection, &requests).await?;
+            self.zone_offsets.extend(steps.into_keys().zip(offsets.into_iter().map(Arc::new)));
+        }
+        Ok(())
     }
 }
 
@@ -92,34 +114,42 @@ struct ZoneRequest {
 
 #[derive(Deserialize)]
 struct ZoneOffsets {
+    step: i64,
     initial_offset_seconds: i32,
     transitions: Vec<Transition>,
 }
 
 /// Returns the settings, with the zones that the queries of `source` and the generated columns of `catalog` need.
+///
+/// Without `deployed_zones`, the result only shows whether the queries compile.
 pub(crate) async fn read_settings(
     connection: &mut Connection,
     catalog: &Catalog,
     source: &ApplicationSource,
+    deployed_zones: Option<&NamedZones>,
 ) -> Result<UpstreamSettings> {
-    read_cached_settings(connection, list_zone_references(catalog, source)).await
+    read_cached_settings(connection, list_zone_references(catalog, source), deployed_zones).await
 }
 
-async fn read_cached_settings(connection: &mut Connection, references: ZoneReferences) -> Result<UpstreamSettings> {
+async fn read_cached_settings(
+    connection: &mut Connection,
+    references: ZoneReferences,
+    deployed_zones: Option<&NamedZones>,
+) -> Result<UpstreamSettings> {
     let inputs = MeasurementInputs::read(connection).await?;
     let latest = LATEST_MEASUREMENT.lock().expect("no holder panics").clone();
     let latest = latest.filter(|it| it.inputs == inputs && it.time.elapsed() < RULES_CHECK_INTERVAL);
     let measurement = latest.unwrap_or_else(|| Measurement::new(inputs));
-    let settings = match measurement.settings.iter().find(|it| it.references == references) {
-        Some(cached) => cached.settings.clone(),
-        None => measure_settings(connection, measurement, &references).await?,
-    };
-    Ok(UpstreamSettings { settings, references })
+    let is_usable = |it: &&UpstreamSettings| it.references == references && !(it.is_coarse && deployed_zones.is_some());
+    match measurement.settings.iter().find(is_usable) {
+        Some(cached) => Ok(cached.clone()),
+        None => measure_settings(connection, measurement, &references, deployed_zones).await,
+    }
 }
 
 /// Measures all zones on a new connection if `queries_sql` needs them, so that the stream does not wait for that later. After
 /// a failure, `read_settings` measures them.
-pub(crate) async fn prefetch_zones(url: PostgresUrl, queries_sql: String) {
+pub(crate) async fn prefetch_zones(url: PostgresUrl, queries_sql: String, deployed: Arc<SessionSettings>) {
     let mut references = ZoneReferences::default();
     references.add_sql(&queries_sql);
     if !references.has_computed_name {
@@ -127,7 +157,7 @@ pub(crate) async fn prefetch_zones(url: PostgresUrl, queries_sql: String) {
     }
     let prefetch = async {
         let mut connection = Connection::open_for_queries(&url, "livejoin-probe").await?;
-        read_cached_settings(&mut connection, references).await
+        read_cached_settings(&mut connection, references, Some(&deployed.named_zones)).await
     };
     if let Ok(Err(error)) = tokio::time::timeout(PREFETCH_TIMEOUT, prefetch).await {
         tracing::debug!("cannot measure the time zones before the deploy: {error}");
@@ -144,17 +174,17 @@ fn list_zone_references(catalog: &Catalog, source: &ApplicationSource) -> ZoneRe
 
 /// Fails once the database has other rules than `upstream`. A failed check proves nothing.
 pub(crate) async fn watch_zone_rules(url: &PostgresUrl, upstream: &UpstreamSettings) -> Result<Infallible> {
-    let UpstreamSettings { settings, references } = upstream;
+    let UpstreamSettings { settings, references, .. } = upstream;
     loop {
         tokio::time::sleep(RULES_CHECK_INTERVAL).await;
         // A backend keeps the zones that it has loaded, so only a new one sees an update.
         let check = async {
             let mut connection = Connection::open_for_queries(url, "livejoin-probe").await?;
             let inputs = MeasurementInputs::read(&mut connection).await?;
-            measure_settings(&mut connection, Measurement::new(inputs), references).await
+            measure_settings(&mut connection, Measurement::new(inputs), references, Some(&NamedZones::default())).await
         };
         match tokio::time::timeout(RULES_CHECK_INTERVAL, check).await {
-            Ok(Ok(current)) if current != *settings => {
+            Ok(Ok(current)) if current.settings != *settings => {
                 return Err(SourceError::TargetChanged("other time zone rules".to_owned()));
             }
             Ok(Ok(_)) => {}
@@ -171,7 +201,8 @@ async fn measure_settings(
     connection: &mut Connection,
     mut measurement: Measurement,
     references: &ZoneReferences,
-) -> Result<Arc<SessionSettings>> {
+    deployed_zones: Option<&NamedZones>,
+) -> Result<UpstreamSettings> {
     let mut defaults = measurement.inputs.defaults.clone();
     let has_version_18_rules = connection.query_json::<i32>("SHOW server_version_num").await? >= 180_000;
     let mut settings = SessionSettings { is_from_database: true, has_version_18_rules, ..SessionSettings::default() };
@@ -182,16 +213,17 @@ async fn measure_settings(
     // From PostgreSQL 18 on, the session's zone also decides what an abbreviation means.
     connection.execute("SET TimeZone TO DEFAULT").await?;
     let session_zone_name = defaults.remove("TimeZone").unwrap_or_default();
-    let request = ZoneRequest { index: 0, name: None, step: FINE_STEP_SECONDS, hints: list_hints(&session_zone_name) };
+    let request = ZoneRequest { index: 0, name: None, step: DAILY_STEP_SECONDS, hints: list_hints(&session_zone_name) };
     let session_zone = read_offsets(connection, &[request]).await?;
     settings.time_zone = session_zone.last().map_or(ZoneRules::UTC, ZoneOffsets::build_rules);
-    read_named_zones(connection, references, &mut measurement, &mut settings).await?;
+    read_named_zones(connection, references, deployed_zones, &mut measurement, &mut settings).await?;
     connection.execute("SET TimeZone = UTC").await?;
-    let settings = Arc::new(settings);
+    let is_coarse = references.has_computed_name && deployed_zones.is_none();
+    let settings = UpstreamSettings { settings: Arc::new(settings), references: references.clone(), is_coarse };
     if measurement.settings.len() == CACHED_SETTINGS_COUNT_MAX {
         measurement.settings.pop_front();
     }
-    measurement.settings.push_back(UpstreamSettings { settings: settings.clone(), references: references.clone() });
+    measurement.settings.push_back(settings.clone());
     *LATEST_MEASUREMENT.lock().expect("no holder panics") = Some(measurement);
     Ok(settings)
 }
@@ -199,6 +231,7 @@ async fn measure_settings(
 async fn read_named_zones(
     connection: &mut Connection,
     references: &ZoneReferences,
+    deployed_zones: Option<&NamedZones>,
     measurement: &mut Measurement,
     settings: &mut SessionSettings,
 ) -> Result<()> {
@@ -214,28 +247,23 @@ async fn read_named_zones(
     is_abbreviation.retain(|name, _| {
         references.names.contains(name) || references.has_computed_name && !name.starts_with("posix/")
     });
-    let get_key = |name: &String| {
-        (name.clone(), if references.names.contains(name) { FINE_STEP_SECONDS } else { COARSE_STEP_SECONDS })
+    let get_step = |name| if references.names.contains(name) { DAILY_STEP_SECONDS } else { COARSE_STEP_SECONDS };
+    let steps = is_abbreviation.keys().map(|name| (name.clone(), get_step(name))).collect();
+    measurement.measure_zones(connection, steps).await?;
+    // PostgreSQL converts a local time with a varying abbreviation by the rules of a zone that it does not name.
+    let is_supported = |measurement: &Measurement, name: &String| {
+        !is_abbreviation[name] || measurement.zone_offsets[name].transitions.is_empty()
     };
-    let keys = is_abbreviation.keys().map(get_key);
-    let missing_keys = Vec::from_iter(keys.filter(|key| !measurement.zone_offsets.contains_key(key)));
-    let requests = missing_keys.iter().enumerate().map(|(index, (name, step))| ZoneRequest {
-        index,
-        name: Some(name.clone()),
-        step: *step,
-        hints: list_hints(name),
-    });
-    if !missing_keys.is_empty() {
-        let offsets = read_offsets(connection, &Vec::from_iter(requests)).await?;
-        measurement.zone_offsets.extend(missing_keys.into_iter().zip(offsets.into_iter().map(Arc::new)));
+    if let Some(deployed_zones) = deployed_zones {
+        let is_deployed = |name: &String| {
+            deployed_zones.find_zone(name).is_ok_and(|rules| *rules == measurement.zone_offsets[name].build_rules())
+        };
+        let new_names = is_abbreviation.keys().filter(|name| is_supported(measurement, name) && !is_deployed(name));
+        let steps = new_names.map(|name| (name.clone(), COMPLETE_STEP_SECONDS)).collect();
+        measurement.measure_zones(connection, steps).await?;
     }
-    for (name, is_abbreviation) in &is_abbreviation {
-        let Some(offsets) = measurement.zone_offsets.get(&get_key(name)) else { continue };
-        // PostgreSQL converts a local time with such an abbreviation by the rules of a zone that it does not name.
-        let is_varying_abbreviation = *is_abbreviation && !offsets.transitions.is_empty();
-        if !is_varying_abbreviation {
-            settings.named_zones.add_zone(name, offsets.build_rules());
-        }
+    for name in is_abbreviation.keys().filter(|name| is_supported(measurement, name)) {
+        settings.named_zones.add_zone(name, measurement.zone_offsets[name].build_rules());
     }
     settings.named_zones.is_complete = references.has_computed_name;
     Ok(())
@@ -268,5 +296,35 @@ async fn read_offsets(connection: &mut Connection, requests: &[ZoneRequest]) -> 
 impl ZoneOffsets {
     fn build_rules(&self) -> ZoneRules {
         ZoneRules::from_transitions(self.initial_offset_seconds, self.transitions.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_test_postgres::TestPostgres;
+
+    use super::*;
+
+    #[test]
+    fn measure_completely_only_the_zones_that_differ_from_the_deployed_ones() {
+        let server = TestPostgres::start();
+        let mut references = ZoneReferences::default();
+        references.add_sql("SELECT created_at AT TIME ZONE zone_name FROM items");
+        let measure_zones = async {
+            let connection = &mut Connection::open_for_queries(&server.get_url().parse()?, "test").await?;
+            let mut measurement = Measurement::new(MeasurementInputs::read(connection).await?);
+            read_named_zones(connection, &references, None, &mut measurement, &mut SessionSettings::default()).await?;
+            let mut deployed_zones = NamedZones::default();
+            for (name, offsets) in measurement.zone_offsets.iter().filter(|(name, _)| *name != "asia/gaza") {
+                deployed_zones
+                    .add_zone(name, if name == "europe/rome" { ZoneRules::UTC } else { offsets.build_rules() });
+            }
+            let mut settings = SessionSettings::default();
+            read_named_zones(connection, &references, Some(&deployed_zones), &mut measurement, &mut settings).await?;
+            Ok(measurement.zone_offsets)
+        };
+        let mut zone_offsets = livejoin_runtime::block_on_local(measure_zones).unwrap();
+        zone_offsets.retain(|_, offsets| offsets.step == COMPLETE_STEP_SECONDS);
+        assert_eq!(Vec::from_iter(zone_offsets.keys()), ["asia/gaza", "europe/rome"]);
     }
 }

@@ -1,15 +1,24 @@
 -- Returns the UTC offsets of each zone in the JSON array :zones, from :start to :end in epoch seconds, as an array of
 -- objects in the same order. A zone without a name is the session's.
 --
--- The offset is sampled every `step` seconds, and on both sides of each of the zone's `hints`. Then every span whose
--- ends differ is bisected down to one second. :offset(T) stands for the zone's offset at T.
+-- The offset is read on both sides of each of the zone's `hints`, and every `step` seconds in between. Of the latter, only the
+-- instants with another offset than at the preceding hint are kept, with their neighbors. Then every span whose ends differ
+-- is bisected down to one second. :offset(T) stands for the zone's offset at T.
 SELECT coalesce(json_agg(json_build_object(
+    'step', zone.step,
     'initial_offset_seconds', :offset(:start),
     'transitions', (
-        WITH RECURSIVE sample AS MATERIALIZED (
-            SELECT instant, :offset(instant) AS utc_offset FROM (
-                SELECT generate_series(:start, :end, zone.step) UNION ALL SELECT :end
-                UNION ALL SELECT hint - side FROM unnest(zone.hints) hint, generate_series(0, 1) side
+        WITH RECURSIVE hinted (low, low_offset, high) AS MATERIALIZED (
+            SELECT instant, :offset(instant), lead(instant) OVER (ORDER BY instant) FROM (
+                VALUES (:start), (:end)
+                UNION SELECT hint - side FROM unnest(zone.hints) hint, generate_series(0, 1) side
+            ) instants (instant)
+        ), sample (instant, utc_offset) AS MATERIALIZED (
+            SELECT low, low_offset FROM hinted
+            UNION ALL SELECT instant, :offset(instant) FROM (
+                SELECT DISTINCT unnest(ARRAY[instant - zone.step, instant, least(instant + zone.step, high)])
+                FROM (SELECT generate_series(low + zone.step, high, zone.step) AS instant, low_offset, high FROM hinted) steps
+                WHERE :offset(instant) <> low_offset
             ) instants (instant)
         ), span (low, low_offset, high, high_offset) AS (
             SELECT * FROM (

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Collation, GlibcFallback};
+use super::Collation;
 use crate::Setting;
 
 /// The collations of one database that its columns and queries name.
@@ -26,9 +26,9 @@ pub struct CollationDefinition {
     pub version: Option<String>,
     /// The expected [`ProbeResult::compute_checksum`](super::ProbeResult::compute_checksum). `None` accepts any.
     pub probe_checksum: Option<u64>,
-    /// Used by a process whose glibc has another `version` or `probe_checksum`.
+    /// Of a libc collation that orders by bytes: the database's case tables, for a process whose glibc has others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub glibc_fallback: Option<GlibcFallback>,
+    pub fallback_provider: Option<CollationProvider>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,7 +71,8 @@ pub struct ForeignType {
 
 impl ForeignType {
     fn get_element_name(&self) -> &str {
-        self.name.trim_end_matches("[]").trim_start_matches("pg_catalog.")
+        let qualified_name = self.name.trim_end_matches("[]");
+        qualified_name.rsplit_once('.').map_or(qualified_name, |(_, name)| name)
     }
 
     /// Returns whether the text form has values of `timestamp with time zone`. They are stored in UTC.
@@ -122,7 +123,7 @@ impl Collations {
 impl CollationDefinition {
     /// Creates a deterministic collation that accepts any library.
     pub const fn new(provider: CollationProvider) -> Self {
-        Self { provider, is_nondeterministic: false, version: None, probe_checksum: None, glibc_fallback: None }
+        Self { provider, is_nondeterministic: false, version: None, probe_checksum: None, fallback_provider: None }
     }
 
     /// Defines the collation that `initdb` would import as `name` on this machine, such as `en_US` or `de-x-icu`, and

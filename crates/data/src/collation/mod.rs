@@ -1,8 +1,8 @@
 //! Collations: the order and the case mapping of text.
 //!
 //! glibc and ICU, the libraries that PostgreSQL uses, are loaded at run time. Loading compares the library's version
-//! and its results on a fixed probe with those in the definition. A collation that differs, and that no
-//! [`GlibcFallback`] covers, has a [problem](Collation::get_problem), and must not be evaluated.
+//! and its results on a fixed probe with those in the definition. A collation that differs, and that has no
+//! [`CollationDefinition::fallback_provider`], has a [problem](Collation::get_problem), and must not be evaluated.
 //!
 //! As in PostgreSQL's deterministic collations, strings that the library considers equal are ordered by their bytes.
 //! Equality, hashing and partitioning therefore never depend on a collation.
@@ -10,7 +10,6 @@
 mod case;
 mod definition;
 mod glibc;
-mod glibc_fallback;
 mod glibc_sort_key;
 mod icu;
 mod probe;
@@ -26,7 +25,6 @@ use case::{CaseMapping, CaseTable};
 use definition::is_c_locale;
 pub use definition::{CollationDefinition, CollationProvider, Collations, ForeignType, TextCast};
 use glibc::GlibcLocale;
-pub use glibc_fallback::GlibcFallback;
 use icu::IcuLocale;
 pub use probe::{Probe, ProbeResult};
 use xxhash_rust::xxh3::xxh3_64;
@@ -169,7 +167,19 @@ impl Collator {
         let expected_version = definition.version.as_deref();
         let (order, case_mapping, version) = match &definition.provider {
             CollationProvider::C => (TextOrder::Bytes, CaseMapping::Ascii, None),
-            CollationProvider::Libc { collate, ctype } => return Self::load_glibc(definition, collate, ctype),
+            CollationProvider::Libc { collate, ctype } => {
+                let locale = Arc::new(GlibcLocale::load(collate, ctype)?);
+                if let Some(expected) = expected_version.filter(|expected| *expected != locale.version) {
+                    return Err(format!(
+                        "it needs glibc {expected}, and this machine has {}; run livejoin in a container with that \
+                         version, or add COLLATE \"C\" or an ICU collation such as COLLATE \"en-US-x-icu\"",
+                        locale.version
+                    ));
+                }
+                let version = locale.has_weights().then(|| locale.version.clone());
+                let order = if locale.has_weights() { TextOrder::Glibc(locale.clone()) } else { TextOrder::Bytes };
+                (order, if is_c_locale(ctype) { CaseMapping::Ascii } else { CaseMapping::Glibc(locale) }, version)
+            }
             CollationProvider::Icu { locale } => {
                 let locale = Arc::new(IcuLocale::load(locale, expected_version)?);
                 let version = Some(locale.version.clone());
@@ -185,34 +195,10 @@ impl Collator {
         };
         let probe_checksum = Probe::get().run_locally(&order, &case_mapping)?.compute_checksum();
         if definition.probe_checksum.is_some_and(|expected| expected != probe_checksum) {
-            return Err(PROBE_MISMATCH_MESSAGE.to_owned());
+            let provider = definition.fallback_provider.clone().ok_or(PROBE_MISMATCH_MESSAGE)?;
+            return Self::load(&CollationDefinition::new(provider));
         }
         Ok(Self::new(order, case_mapping, version, probe_checksum))
-    }
-
-    fn load_glibc(definition: &CollationDefinition, collate: &str, ctype: &str) -> Result<Self, String> {
-        let locale = Arc::new(GlibcLocale::load(collate, ctype)?);
-        let order = if locale.has_weights() { TextOrder::Glibc(locale.clone()) } else { TextOrder::Bytes };
-        let own_mapping = if is_c_locale(ctype) { CaseMapping::Ascii } else { CaseMapping::Glibc(locale.clone()) };
-        let probe = Probe::get().run_locally(&order, &own_mapping)?;
-        let probe_checksum = probe.compute_checksum();
-        let other_version = definition.version.as_ref().filter(|expected| **expected != locale.version);
-        let is_equal = other_version.is_none() && definition.probe_checksum.is_none_or(|it| it == probe_checksum);
-        let fallback = definition.glibc_fallback.as_ref().filter(|_| GlibcFallback::supports_version(&locale.version));
-        let case_mapping = match (fallback, other_version) {
-            _ if is_equal => own_mapping,
-            (Some(fallback), _) if fallback.has_order(&order, &probe) => fallback.build_case_mapping(),
-            (_, Some(expected)) => {
-                return Err(format!(
-                    "it needs glibc {expected}, and this machine's {} orders text differently or cannot be verified; \
-                     run livejoin in a container with that version, or add an ICU collation such as \
-                     COLLATE \"en-US-x-icu\"",
-                    locale.version
-                ));
-            }
-            (_, None) => return Err(PROBE_MISMATCH_MESSAGE.to_owned()),
-        };
-        Ok(Self::new(order, case_mapping, locale.has_weights().then(|| locale.version.clone()), probe_checksum))
     }
 
     fn new(order: TextOrder, case_mapping: CaseMapping, version: Option<String>, probe_checksum: u64) -> Self {

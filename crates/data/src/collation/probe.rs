@@ -114,7 +114,7 @@ impl ProbeResult {
     }
 
     /// Returns each character that `lower` changes followed by its mapping, and the same for `upper`.
-    pub(super) fn list_case_pairs(&self) -> [String; 2] {
+    fn list_case_pairs(&self) -> [String; 2] {
         [&self.lower, &self.upper].map(|mapped_text| {
             let pairs = CASED_RANGES.into_iter().flatten().zip(mapped_text.chars());
             pairs.filter(|(source, target)| source != target).flat_map(<[char; 2]>::from).collect()

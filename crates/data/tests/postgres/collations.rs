@@ -117,28 +117,13 @@ fn report_a_library_that_differs_from_the_definition() {
 }
 
 #[test]
-fn accept_another_glibc_only_with_the_same_order() {
-    let local = CollationDefinition::from_system_name("en_US.utf8").unwrap();
-    let (collation, Probe { order_texts, case_text }) = (Collation::load(&local), Probe::get());
-    let mut order: Vec<u32> = (0..order_texts.len() as u32).collect();
-    order.sort_by(|&a, &b| {
-        collation.compare_text(order_texts[a as usize].as_bytes(), order_texts[b as usize].as_bytes())
+fn use_the_case_tables_of_another_glibc_under_a_byte_order() {
+    let provider = CollationProvider::Builtin { lowercase_pairs: "Éé".into(), uppercase_pairs: "éÉ".into() };
+    let other = Collation::load(&CollationDefinition {
+        probe_checksum: Some(0),
+        fallback_provider: Some(provider),
+        ..CollationDefinition::from_system_name("C.utf8").unwrap()
     });
-    // The other release does not know the lowercase of one character.
-    let lower = collation.convert_case(CaseConversion::Lower, case_text).replace('ⰰ', "Ⰰ");
-    let upper = collation.convert_case(CaseConversion::Upper, case_text);
-    let probe = ProbeResult { order, lower, upper, initcap: String::new() };
-    let mut characters = GlibcFallback::list_characters();
-    characters.sort_by(|a, b| collation.compare_text(a.to_string().as_bytes(), b.to_string().as_bytes()));
-    let load_other = |characters: &[char]| {
-        let glibc_fallback = Some(GlibcFallback::new(&probe, characters));
-        Collation::load(&CollationDefinition { version: Some("2.29".into()), glibc_fallback, ..local.clone() })
-    };
-    let other = load_other(&characters);
-    assert_eq!(other.get_problem(), None);
     assert_eq!(other.convert_case(CaseConversion::Lower, "ÉⰀ"), "éⰀ");
-    assert!(other.compare_text(b"alice", b"Bob").is_lt() && !other.supports_initcap());
-    characters.swap(50_000, 50_001);
-    assert!(load_other(&characters).get_problem().unwrap().contains("needs glibc 2.29"));
-    assert_eq!(["2.26-59.amzn2", "2.28", "2.41"].map(GlibcFallback::supports_version), [false, true, true]);
+    assert!(other.compare_text(b"Bob", b"alice").is_lt() && !other.supports_initcap());
 }

@@ -113,6 +113,31 @@ fn refuse_comparisons_that_bytes_would_get_wrong() {
 }
 
 #[test]
+fn read_only_the_listed_extension_types_as_text() {
+    // The text form of `moment` depends on `TimeZone`.
+    let database = Database::start(
+        "CREATE EXTENSION hstore; CREATE EXTENSION ltree; CREATE SCHEMA other; CREATE EXTENSION cube SCHEMA other;
+        CREATE TYPE moment;
+        CREATE FUNCTION moment_in(cstring, oid, integer) RETURNS moment LANGUAGE internal STRICT AS 'timestamptz_in';
+        CREATE FUNCTION moment_out(moment) RETURNS cstring LANGUAGE internal STRICT AS 'timestamptz_out';
+        CREATE TYPE moment (input = moment_in, output = moment_out, like = timestamptz);
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, due moment, tags hstore[], path ltree, area other.cube);
+        ALTER DATABASE postgres SET extra_float_digits = 0",
+    );
+    let schema_sql =
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, due text, tags text, path text, area text);";
+    for (columns, expected_refusal) in
+        [("tags, path, area", None), ("due", Some("even as text")), ("area::text", Some("extra_float_digits"))]
+    {
+        let directory = create_application(&format!("SELECT {columns} FROM items"));
+        std::fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+        let (is_successful, output) = run_check(directory.path(), &database.server.get_url());
+        assert_eq!(is_successful, expected_refusal.is_none(), "{columns}: {output}");
+        assert!(output.contains(expected_refusal.unwrap_or_default()), "{output}");
+    }
+}
+
+#[test]
 fn refuse_the_cast_of_xml_to_text() {
     let database = Database::start("CREATE TABLE invoices (id integer PRIMARY KEY, team_id bigint, document xml)");
     let directory = create_application("SELECT document::text FROM invoices");

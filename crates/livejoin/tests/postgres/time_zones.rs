@@ -56,6 +56,17 @@ fn convert_with_every_zone_of_the_database() {
 }
 
 #[test]
+fn follow_a_period_of_one_day_that_only_the_zone_of_the_database_has() {
+    let database = Database::start(&format!(
+        "{SCHEMA} ALTER DATABASE postgres SET TimeZone = 'AAA0BBB,J100/0,J101/1';
+        UPDATE items SET created_at = timestamptz '2020-04-10 12:00Z' + id * interval '1 year'"
+    ));
+    let query_sql = "SELECT created_at::text FROM items ORDER BY id";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    assert_eq!(Recorder::start(&cluster).get_rows(), query_rows(&mut database.server.connect(), query_sql));
+}
+
+#[test]
 fn compute_a_generated_column_with_a_named_zone() {
     let database = Database::start(&format!(
         "{SCHEMA} ALTER TABLE items ADD day date GENERATED ALWAYS AS ((created_at AT TIME ZONE 'Asia/Tokyo')::date) STORED"

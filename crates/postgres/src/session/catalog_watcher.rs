@@ -265,7 +265,8 @@ pub(super) async fn read_mapping(
 ) -> Result<Arc<Mapping>> {
     let mut read_scope = async |scope| {
         let catalog =
-            Catalog::read_scope(connection, &config.slot_name, source, previous, scope, known_expressions).await?;
+            Catalog::read_scope(connection, &config.slot_name, source, Some(previous), scope, known_expressions)
+                .await?;
         // The session's thread has to send heartbeats meanwhile.
         let (files, previous) = (source.clone(), previous.clone());
         let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));

@@ -17,9 +17,11 @@ mod routings;
 mod step_size;
 mod ticks;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
+use livejoin_data::SessionSettings;
 use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
@@ -163,6 +165,10 @@ impl Source {
     pub fn get_streaming_state(&self) -> Option<(&LogState, &Snapshot)> {
         let snapshot = self.active.as_ref()?.get_streaming_snapshot()?;
         Some((self.node.writer.get_committed_state(), snapshot))
+    }
+
+    pub fn get_deployed_settings(&self) -> Arc<SessionSettings> {
+        self.node.replica.get_application().map(|it| it.get_schema().settings.clone()).unwrap_or_default()
     }
 
     pub fn request_marker(&mut self) {
