@@ -1,5 +1,9 @@
 //! Transactions that PostgreSQL sends while they are still open.
 
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::cluster::{pause_process, send_signal};
 use crate::database::{query_flush_lsn, query_integer};
 use crate::recorder::{Recorder, wait_for_result_position};
 use crate::script::Script;
@@ -55,9 +59,7 @@ fn keep_the_segments_that_precede_the_replay_of_the_anchor() {
 }
 
 /// A transaction inserts `row_count` rows, and is streamed while it waits to insert a key that another one has deleted.
-fn check_insert_behind_open_delete(row_count: u32) {
-    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (0, 1)";
-    let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count FROM items", &[]);
+fn commit_insert_behind_open_delete(script: &mut Script, row_count: u32) {
     let mut deleter = script.database.server.connect();
     deleter.batch_execute("BEGIN; DELETE FROM items").unwrap();
     let build_padding_sql =
@@ -72,6 +74,12 @@ fn check_insert_behind_open_delete(row_count: u32) {
     script.cluster.wait_until("the insert waits", || query_integer(&mut script.client, waiter_count_sql) > 0);
     deleter.batch_execute(&format!("{}; COMMIT", build_padding_sql(8_000_000))).unwrap();
     thread.join().unwrap().unwrap();
+}
+
+fn check_insert_behind_open_delete(row_count: u32) {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (0, 1)";
+    let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count FROM items", &[]);
+    commit_insert_behind_open_delete(&mut script, row_count);
     wait_for_result_position(&script.cluster, query_flush_lsn(&mut script.client));
     assert_eq!(Recorder::start(&script.cluster).get_rows(), [[(row_count + 1).to_string()]]);
 }
@@ -84,6 +92,31 @@ fn keep_a_buffered_insert_that_waits_for_the_delete_of_an_equal_row() {
 #[test]
 fn keep_a_staged_insert_that_waits_for_the_delete_of_its_key() {
     check_insert_behind_open_delete(60_000);
+}
+
+#[test]
+fn keep_an_insert_that_waits_for_the_delete_of_a_row_that_a_backfill_lacks() {
+    let schema_sql = "CREATE TYPE status AS ENUM ('open');
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status status); INSERT INTO items VALUES (0, 2)";
+    let mut script = Script::start(schema_sql, "SELECT id, team_id FROM items WHERE status IS NULL", &[]);
+    // `REINDEX` blocks the copy after it has taken its snapshot, and before it has read a row.
+    let mut lock_holder = OpenTransaction::start(&script.database, "REINDEX TABLE items");
+    script.database.execute("ALTER TYPE status RENAME VALUE 'open' TO 'new'");
+    lock_holder.wait_for_blocked_source(&script.cluster);
+    let pid_sql = "SELECT pid FROM pg_stat_activity WHERE application_name = 'livejoin-copy'";
+    let copy_backend = json!({"pid": query_integer(&mut script.client, pid_sql)});
+    pause_process(&copy_backend);
+    drop(lock_holder);
+
+    commit_insert_behind_open_delete(&mut script, 0);
+    let lsn = query_flush_lsn(&mut script.client);
+    script
+        .cluster
+        .wait_until("the source has both commits", || script.cluster.wait_for_status("").version.position >= lsn);
+    send_signal(&copy_backend, Signal::CONT);
+    wait_for_result_position(&script.cluster, lsn);
+    assert_eq!(Recorder::start(&script.cluster).get_rows(), [["0", "1"]]);
+    assert!(script.cluster.read_file("up.log").contains("have written the same key"));
 }
 
 #[test]
