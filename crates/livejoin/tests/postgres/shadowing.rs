@@ -1,7 +1,7 @@
 //! Tables and overloads that are created under the names that a deployed query uses.
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_command};
-use crate::database::{Database, query_flush_lsn, query_rows};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
@@ -76,6 +76,27 @@ fn deliver_no_commit_after_a_new_overload_while_a_table_of_the_query_is_locked()
     let lsn = query_flush_lsn(&mut script.database.server.connect());
     script.cluster.wait_until("the log has the row", || script.cluster.wait_for_status("").version.position >= lsn);
     lock_holder.commit();
+    wait_for_refusal_without_rows(&script);
+}
+
+#[test]
+fn deliver_no_commit_that_creates_an_overload_and_is_decoded_before_it_is_visible() {
+    let (database, query_sql) = (Database::start(OVERLOAD_SCHEMA_SQL), "SELECT lower(name) FROM items");
+    database.server.stop("fast");
+    database.server.append_settings(&[("synchronous_standby_names", "absent"), ("synchronous_commit", "local")]);
+    database.server.resume();
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s"]].concat();
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, &arguments);
+    let mut script = Script::attach(database, cluster, query_sql);
+    script.recorder.expect_refusal();
+    let mut writer = script.database.server.connect();
+    let sql = format!("SET synchronous_commit = on; {OVERLOAD_SQL}; INSERT INTO items VALUES (1, 1)");
+    let thread = std::thread::spawn(move || writer.batch_execute(&sql));
+    script.cluster.wait_for_log_message("waiting for a commit to become visible");
+    let cancel_sql = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity
+        WHERE wait_event = 'SyncRep' AND application_name !~ 'barrier'";
+    assert_eq!(query_integer(&mut script.client, cancel_sql), 1);
+    thread.join().unwrap().unwrap();
     wait_for_refusal_without_rows(&script);
 }
 

@@ -219,8 +219,12 @@ impl Session<'_> {
                 let apply_batch = async {
                     let mut check = watcher.check_catalog(control, link, config).await?;
                     let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
-                    let hidden_xids = committed_xids.filter(|&xid| !check.snapshot.has_ended(xid)).collect();
-                    wait_for_visibility(control, hidden_xids).await?;
+                    let hidden_xids = Vec::from_iter(committed_xids.filter(|&xid| !check.snapshot.has_ended(xid)));
+                    if !hidden_xids.is_empty() {
+                        wait_for_visibility(control, hidden_xids).await?;
+                        // The first check could not see the catalog rows that those transactions have inserted.
+                        check = watcher.check_catalog(control, link, config).await?;
+                    }
                     subtransactions.find_rollbacks(control, &messages, &mut check).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
