@@ -7,7 +7,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Word};
 
 use crate::error::{Result, bail};
 use crate::limits::{NESTING_DEPTH_MAX, TOKEN_COUNT_MAX, create_nesting_error};
-use crate::tokens::is_keyword;
+use crate::tokens::{get_string_value, is_keyword};
 
 /// The parser builds a chain such as `a OR b OR c` as a tree with up to one level per token, and cloning, comparing and
 /// dropping the tree recurse. Only the used part of a stack takes memory.
@@ -68,7 +68,7 @@ fn normalize_tokens(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
                 && get_token(offset + 1) == &Token::LParen
         };
         let is_name = is_keyword(get_token(-1), "as") || get_token(-1) == &Token::Period;
-        let is_type = get_token(-1) == &Token::DoubleColon || is_string(get_token(1));
+        let is_type = get_token(-1) == &Token::DoubleColon || get_string_value(get_token(1)).is_some();
         let replacement = match token {
             // The parser would take this operator for a column alias.
             _ if is_keyword(token, "isnull") && !is_name => ["IS", "NULL"].map(Token::make_keyword).into(),
@@ -97,11 +97,6 @@ fn normalize_tokens(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         output.extend(replacement.into_iter().map(|token| TokenWithSpan::new(token, *span)));
     }
     output
-}
-
-fn is_string(token: &Token) -> bool {
-    use Token::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
-    matches!(token, SingleQuotedString(_) | EscapedStringLiteral(_) | UnicodeStringLiteral(_) | DollarQuotedString(_))
 }
 
 /// Refuses evident nesting before parsing: at its own limit, the parser backtracks and reports a syntax error.

@@ -5,6 +5,17 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use crate::error::{Result, SqlError};
 
+/// Returns the value of a string literal, in any of its syntaxes.
+pub(crate) fn get_string_value(token: &Token) -> Option<&str> {
+    match token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => {
+            Some(text)
+        }
+        Token::DollarQuotedString(text) => Some(&text.value),
+        _ => None,
+    }
+}
+
 pub(crate) fn tokenize_text(text: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
         .tokenize_with_location()

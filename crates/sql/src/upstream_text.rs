@@ -6,7 +6,7 @@ use sqlparser::tokenizer::Token;
 use crate::application::Application;
 use crate::query::Query;
 use crate::query_file::split_queries;
-use crate::tokens::quote_identifier;
+use crate::tokens::{get_string_value, quote_identifier};
 
 /// The keywords that an operand can follow.
 #[rustfmt::skip]
@@ -38,12 +38,7 @@ impl Application {
 }
 
 fn is_container_literal(token: &Token) -> bool {
-    let text = match token {
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => text,
-        Token::DollarQuotedString(text) => &text.value,
-        _ => return false,
-    };
-    text.trim_start().starts_with(['{', '(', '['])
+    get_string_value(token).is_some_and(|text| text.trim_start().starts_with(['{', '(', '[']))
 }
 
 /// Returns whether a literal after `token` can be one like `jsonb '{}'`.

@@ -88,6 +88,8 @@ fn refuse_only_the_queries_that_depend_on_an_unsupported_setting() {
         ("transform_null_equals = on", "zone = NULL"),
         ("standard_conforming_strings = off", r"zone || '\n'"),
         ("array_nulls = off", "'{a,NULL}'::text[]"),
+        ("array_nulls = off", "$${NULL}$$::text[]"),
+        ("array_nulls = off", "ARRAY[zone] = E'{NULL}'"),
     ] {
         database.execute(&format!("ALTER DATABASE postgres SET {setting}"));
         let name = setting.split(' ').next().unwrap();
@@ -109,7 +111,7 @@ fn refuse_only_the_queries_that_depend_on_an_unsupported_setting() {
 fn cast_text_to_an_array_without_array_nulls() {
     let setup_sql = "ALTER DATABASE postgres SET array_nulls = off; UPDATE items SET zone = '{a,Null}'";
     let database = Database::start(&format!("{SCHEMA} {setup_sql}"));
-    let query_sql = "SELECT zone::text[] AS a, $${NULL}$$::text[] AS b, ARRAY['NULL'] = E'{NULL}' AS c FROM items";
+    let query_sql = "SELECT zone::text[] FROM items";
     let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
     assert_eq!(Recorder::start(&cluster).get_rows(), query_rows(&mut database.server.connect(), query_sql));
 }
@@ -174,5 +176,6 @@ fn measure_all_zones_for_a_deploy_on_a_connection_that_the_stream_does_not_wait_
     assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap().status.success());
     let log = database.server.read_log();
     let entries = log.split("\napplication ").filter(|entry| entry.contains("\"asia/kathmandu\""));
-    assert_eq!(Vec::from_iter(entries.map(|entry| entry.split_once(':').unwrap().0)), ["livejoin-probe"]);
+    // The coarse measurement, and the complete one.
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.split_once(':').unwrap().0)), ["livejoin-probe"; 2]);
 }

@@ -6,7 +6,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::attach_location;
 use crate::error::Result;
 use crate::relation::{Block, Item};
-use crate::tokens::fold_identifier;
+use crate::tokens::{fold_identifier, get_string_value};
 
 /// Binds the implicit casts that were added to expressions after those were bound, as by `UNION`, `USING` and `IN`.
 pub(super) fn bind_block_settings(block: &mut Block, binder: &mut SettingsBinder) -> Result<(), TypeError> {
@@ -29,14 +29,13 @@ pub(super) fn check_syntax_settings(tokens: &[TokenWithSpan], settings: &Session
     for (index, TokenWithSpan { token, span }) in tokens.iter().enumerate() {
         let check =
             |setting, construct| settings.check_setting(setting, construct).map_err(attach_location(span.start));
+        let text = get_string_value(token).unwrap_or_default();
+        if text.trim_start().starts_with('{') && text.to_ascii_lowercase().contains("null") {
+            check(Setting::ArrayNulls, "NULL in an array literal")?;
+        }
         match token {
-            Token::SingleQuotedString(text) => {
-                if text.contains('\\') {
-                    check(Setting::StandardConformingStrings, "a backslash in a string literal")?;
-                }
-                if text.trim_start().starts_with('{') && text.to_ascii_lowercase().contains("null") {
-                    check(Setting::ArrayNulls, "NULL in an array literal")?;
-                }
+            Token::SingleQuotedString(text) if text.contains('\\') => {
+                check(Setting::StandardConformingStrings, "a backslash in a string literal")?;
             }
             Token::Eq
                 if starts_with_null(tokens[index + 1..].iter()) || starts_with_null(tokens[..index].iter().rev()) =>
