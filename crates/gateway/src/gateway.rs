@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
 use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, Services};
+use crate::engines::Engines;
 use crate::freshness::{Freshness, LAG_THRESHOLD};
 use crate::isolation::Isolation;
 use crate::log_succession::{ConfiguredLog, LogSuccession};
@@ -23,7 +24,6 @@ use crate::merge::MergeCache;
 use crate::staleness_report::StalenessReport;
 use crate::subjects::CHARGED_BYTES_MIN;
 use crate::sweep::Sweep;
-use crate::upstream::Upstream;
 use crate::{
     Authenticator, ClientError, ClientTransport, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer,
     Termination, Writability,
@@ -90,7 +90,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     ) -> Self {
         let services = Services {
             config,
-            upstream: Upstream::new(config, metrics.clone(), seed),
+            engines: Engines::new(config, metrics.clone(), seed),
             metrics,
             authenticator,
             tenant_claim: None,
@@ -166,7 +166,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     /// Returns whether the gateway reaches an engine that follows the log.
     pub fn is_log_followed(&self) -> bool {
-        self.services.upstream.is_log_followed(self.services.now)
+        self.services.engines.is_log_followed(self.services.now)
     }
 
     /// Reports that no other gateway is current either, so that this one does not count as cut off for a while.
@@ -185,7 +185,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             "the gateway is starting".to_owned()
         } else if self.memory_pressure == MemoryPressure::Exhausted {
             "the gateway is at its memory budget".to_owned()
-        } else if self.services.upstream.subjects.get_connection_count() >= limit {
+        } else if self.services.engines.subjects.get_connection_count() >= limit {
             format!("the gateway is at its limit of {limit} connections")
         } else {
             return Ok(());
@@ -238,7 +238,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     /// Reports that the client has gone. The transport gets no further call for `id`.
     pub fn handle_client_closed(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(id) {
-            connection.close(&mut self.services.upstream);
+            connection.close(&mut self.services.engines);
         }
     }
 
@@ -260,7 +260,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     }
 
     fn find_oldest_anonymous_connection(&mut self) -> Option<ConnectionId> {
-        let subjects = &self.services.upstream.subjects;
+        let subjects = &self.services.engines.subjects;
         let is_anonymous = |id| self.connections.contains_key(id) && subjects.get_account(id).is_none();
         while self.anonymous_connections.pop_front_if(|id| !is_anonymous(*id)).is_some() {}
         self.anonymous_connections.front().copied()
@@ -295,7 +295,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
                 services.output.prepend_message(&ServerMessage::Heartbeat { next_bytes: Some(byte_count) });
             }
             if byte_count >= CHARGED_BYTES_MIN
-                && let Some(account) = services.upstream.subjects.get_account(id)
+                && let Some(account) = services.engines.subjects.get_account(id)
             {
                 services.output.set_account(account);
             }
@@ -323,30 +323,30 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         // That log may have been replaced since the engine lost its contact.
         if self.context.is_none() && !context.is_following_log {
             tracing::info!("waiting for an engine that is in contact with its log");
-            return self.services.upstream.abandon_link(environment, link);
+            return self.services.engines.abandon_link(environment, link);
         }
         if self.context.as_ref().is_none_or(|current| current.log_tag != context.log_tag)
             && let Err(cause) = self.log_succession.verify_log(self.context.as_ref(), &context, self.services.now)
         {
             tracing::warn!(log_tag = context.log_tag, "an engine follows another log, and is not used: {cause}");
-            return self.services.upstream.abandon_link(environment, link);
+            return self.services.engines.abandon_link(environment, link);
         }
         if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
-            let outcome = if self.services.upstream.is_log_followed(self.services.now) {
+            let outcome = if self.services.engines.is_log_followed(self.services.now) {
                 Err("other engines still follow the log in use")
             } else {
                 self.log_succession.switch_log(current, &context)
             };
             if let Err(cause) = outcome {
                 tracing::warn!("an engine follows another log, and is not used: {cause}");
-                return self.services.upstream.abandon_link(environment, link);
+                return self.services.engines.abandon_link(environment, link);
             }
             // Versions increase on a connection, so only a new one can start over in another log.
             tracing::warn!("the log has been replaced; closing all connections");
             self.close_connections(self.connections.keys().collect(), "the log has been replaced");
-            self.services.upstream.close_links_with_context(environment);
+            self.services.engines.close_links_with_context(environment);
             self.services.freshness.clear_checkpoints();
-            self.services.upstream.superseded_log_tags = self.log_succession.superseded_tags.iter().copied().collect();
+            self.services.engines.superseded_log_tags = self.log_succession.superseded_tags.iter().copied().collect();
             self.context = None;
         }
         if self.context.is_none() && context.has_writer {
@@ -359,9 +359,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             && let Err(error) = self.adopt_context(context)
         {
             tracing::error!(%error, "cannot decode the application of an engine");
-            return self.services.upstream.abandon_link(environment, link);
+            return self.services.engines.abandon_link(environment, link);
         }
-        self.services.upstream.accept_context(link, version, self.services.now);
+        self.services.engines.accept_context(link, version, self.services.now);
     }
 
     /// Runs before any batch at or above the context's version is applied, so no connection passes a deploy with the
@@ -370,16 +370,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
         if is_deploy {
             let catalog = self.services.catalog.insert(Catalog::new(Application::decode(&context.application)?));
-            self.services.upstream.queries_by_fingerprint = catalog.list_prepared_queries().collect();
+            self.services.engines.queries_by_fingerprint = catalog.list_prepared_queries().collect();
         }
         self.services.log_tag = context.log_tag;
-        self.services.upstream.context_version = context.version;
+        self.services.engines.context_version = context.version;
         // One context may stand for several deploys, whose queries and guards are unknown.
         let is_successor = |current: &LogContext| {
             context.previous_deploy_version <= current.version && context.timelines == current.timelines
         };
         if !self.context.as_ref().is_some_and(is_successor) {
-            self.services.upstream.known_history_start = context.version;
+            self.services.engines.known_history_start = context.version;
         }
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
@@ -389,9 +389,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             if self.services.unissued_ranges != unissued_ranges {
                 self.services.unissued_ranges = unissued_ranges;
                 self.services.unissued_ranges_revision += 1;
-                self.services.upstream.known_history_start = context.version;
+                self.services.engines.known_history_start = context.version;
             }
-            self.services.upstream.set_context(&context);
+            self.services.engines.set_context(&context);
             for id in self.connections.keys().collect::<Vec<_>>() {
                 if is_deploy {
                     self.serve_connection(id, Connection::handle_deploy);
@@ -406,22 +406,22 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = self.services.now;
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
-            self.services.upstream.handle_own_pause(now);
+            self.services.engines.handle_own_pause(now);
         }
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
         if self.context.is_some() || self.log_succession.can_choose_first_log() {
-            self.services.upstream.handle_tick(environment);
+            self.services.engines.handle_tick(environment);
         }
-        self.services.upstream.send_probe(environment, self.services.freshness.create_probe(now), self.tick_count);
-        self.services.upstream.update_gauges();
+        self.services.engines.send_probe(environment, self.services.freshness.create_probe(now), self.tick_count);
+        self.services.engines.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
         if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
             self.check_connection_lags();
         }
         self.tick_count += 1;
         if self.context.is_some() {
-            self.isolation.update_state(&self.services.upstream, now);
+            self.isolation.update_state(&self.services.engines, now);
         }
         if self.isolation.is_isolated() {
             let ids = self.connections.keys().take(ISOLATION_STEP_CONNECTION_COUNT).collect();
@@ -436,16 +436,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     }
 
     fn check_first_round_trip(&mut self) {
-        let Services { freshness, upstream, now, .. } = &self.services;
+        let Services { freshness, engines, now, .. } = &self.services;
         self.first_round_trip_deadline.take_if(|deadline| {
-            *deadline <= *now || freshness.get_current_time(upstream.get_highest_frontier()).is_some()
+            *deadline <= *now || freshness.get_current_time(engines.get_highest_frontier()).is_some()
         });
     }
 
     fn check_connection_lags(&mut self) {
         self.enqueue_woken_connections();
         let services = &mut self.services;
-        let lowest_frontier = services.upstream.get_lowest_frontier();
+        let lowest_frontier = services.engines.get_lowest_frontier();
         let mut ids = std::mem::take(&mut services.watched_connections);
         if services.freshness.is_behind(lowest_frontier, LAG_THRESHOLD, services.now) {
             ids = self.connections.keys().collect();
@@ -465,9 +465,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn sweep_connections(&mut self) {
         let now = self.services.now;
         if self.sweep.try_restart(now, self.connections.keys()) {
-            self.services.upstream.subjects.remove_unused_accounts(now);
+            self.services.engines.subjects.remove_unused_accounts(now);
         }
-        let highest_frontier = self.services.upstream.get_highest_frontier();
+        let highest_frontier = self.services.engines.get_highest_frontier();
         for _ in 0..self.sweep.get_slice_length(now) {
             let id = self.sweep.take_connection();
             let mut should_advance = false;
@@ -491,7 +491,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
                 ids.clone().for_each(|id| self.transport.prefetch_connection(id));
                 let connections: SmallVec<[_; PREFETCH_CONNECTION_COUNT]> =
                     ids.filter_map(|id| self.connections.get(id)).collect();
-                Connection::prefetch_state(&connections, &self.services.upstream);
+                Connection::prefetch_state(&connections, &self.services.engines);
             }
             let Some(id) = self.queued_connections.pop_front() else { break };
             self.serve_connection(id, |connection, services| {
@@ -508,7 +508,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.services.timers.pop_first();
             self.enqueue_connection(id);
         }
-        for id in self.services.upstream.drain_woken_connections() {
+        for id in self.services.engines.drain_woken_connections() {
             enqueue_connection(&mut self.connections, &mut self.queued_connections, id);
         }
     }
@@ -527,36 +527,36 @@ fn enqueue_connection(
 impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
-            Message::ViewResponse(response) if self.services.upstream.has_link(link) => match response {
+            Message::ViewResponse(response) if self.services.engines.has_link(link) => match response {
                 ViewResponse::Context(context) => self.handle_context(environment, link, context),
                 ViewResponse::Availability(report) => {
-                    self.services.upstream.handle_availability_report(link, report, environment.get_time())
+                    self.services.engines.handle_availability_report(link, report, environment.get_time())
                 }
                 ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
                 ViewResponse::Attestation(attestation) => {
                     self.services.freshness.record_attestation(attestation, environment.get_time());
                 }
-                ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
+                ViewResponse::BatchPart(part) => self.services.engines.handle_batch_part(environment, link, part),
                 ViewResponse::Batch(batch) => {
                     if let Some(status) = batch.writer_status {
                         self.services.freshness.record_writer_status(status, environment.get_time());
                     }
-                    self.services.upstream.handle_batch(environment, link, batch);
+                    self.services.engines.handle_batch(environment, link, batch);
                 }
             },
             _ => {
                 tracing::warn!(link = link.0, "closing a link that sent an unexpected message");
-                self.services.upstream.abandon_link(environment, link);
+                self.services.engines.abandon_link(environment, link);
             }
         }
     }
 
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
-        self.services.upstream.handle_link_closed(link, environment.get_time());
+        self.services.engines.handle_link_closed(link, environment.get_time());
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
-        self.services.upstream.handle_members(members, environment.get_time());
+        self.services.engines.handle_members(members, environment.get_time());
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
@@ -568,7 +568,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         self.enqueue_woken_connections();
         self.serve_queued_connections();
         self.sweep_connections();
-        let move_deadline = self.services.upstream.poll(environment);
+        let move_deadline = self.services.engines.poll(environment);
         self.enqueue_woken_connections();
         if !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now) {
             return self.services.now;
@@ -594,7 +594,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
-        let mut status = self.services.upstream.get_status();
+        let mut status = self.services.engines.get_status();
         status["connection_count"] = json!(self.connections.len());
         status["is_memory_exhausted"] = json!(self.memory_pressure == MemoryPressure::Exhausted);
         status["is_isolated"] = json!(self.isolation.is_isolated());

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::upstream::{EngineContact, Upstream};
+use crate::engines::{EngineContact, Engines};
 
 /// Exceeds an election in the log, and the restart of an only engine.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -31,9 +31,9 @@ impl Isolation {
         }
     }
 
-    pub fn update_state(&mut self, upstream: &Upstream, now: Instant) {
-        let contact = upstream.get_engine_contact(now);
-        self.connected_at = self.connected_at.max(upstream.get_log_followed_time());
+    pub fn update_state(&mut self, engines: &Engines, now: Instant) {
+        let contact = engines.get_engine_contact(now);
+        self.connected_at = self.connected_at.max(engines.get_log_followed_time());
         if contact == EngineContact::Following {
             if std::mem::take(&mut self.is_isolated) {
                 tracing::info!("reached an engine that follows the log; accepting clients again");

@@ -9,6 +9,7 @@ mod auth;
 mod catalog;
 mod config;
 mod connection;
+mod engines;
 mod freshness;
 mod gateway;
 mod isolation;
@@ -21,7 +22,6 @@ mod staleness_report;
 mod subjects;
 mod sweep;
 mod transport;
-mod upstream;
 
 pub use auth::{Authenticator, Identity, KeyError, TokenError};
 pub use config::GatewayConfig;

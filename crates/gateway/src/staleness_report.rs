@@ -19,7 +19,7 @@ pub(crate) struct StalenessReport {
 impl StalenessReport {
     pub fn new(services: &Services) -> Self {
         let Some(catalog) = &services.catalog else { return Self::default() };
-        let gateway_cause = services.find_staleness(services.upstream.get_highest_frontier());
+        let gateway_cause = services.find_staleness(services.engines.get_highest_frontier());
         let table_cause = catalog.list_wait_messages().next().map(|_| StaleCause::Table);
         Self { connection_counts: gateway_cause.into_iter().chain(table_cause).map(|cause| (cause, 0)).collect() }
     }

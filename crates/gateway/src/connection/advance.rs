@@ -13,10 +13,10 @@ use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
 use super::catch_up::CatchUp;
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, PendingGroup, Services};
+use crate::engines::{CursorStatus, Engines, VERSION_MAX, Wait};
 use crate::freshness::LAG_THRESHOLD;
 use crate::merge::MergeError;
 use crate::output::ResultsMessage;
-use crate::upstream::{CursorStatus, Upstream, VERSION_MAX, Wait};
 use crate::{ClientError, ConnectionId, Termination};
 
 /// The versions at which a set of cursors can all be read. Empty if `lower > upper`.
@@ -41,7 +41,7 @@ impl Connection {
         self.check_expiry(services.unix_time_s)?;
         // Only these connections hold results for long.
         if self.blocked_since.is_some() || !self.pending_groups.is_empty() {
-            services.upstream.subjects.check_held_bytes(self.id, &services.config)?;
+            services.engines.subjects.check_held_bytes(self.id, &services.config)?;
         }
         // Also while blocked: a guard whose denial is discarded has to notice later ones.
         self.refetch_rewound_cursors(services);
@@ -54,7 +54,7 @@ impl Connection {
         }
         self.check_sync_history(services)?;
         loop {
-            self.cancel_waits(&mut services.upstream);
+            self.cancel_waits(&mut services.engines);
             self.bind_one_shot_query(services)?;
             self.bind_waiting_requests(services);
             self.answer_syncs(services);
@@ -73,10 +73,10 @@ impl Connection {
         }
     }
 
-    fn refetch_rewound_cursors(&self, Services { upstream, timelines, .. }: &mut Services) {
+    fn refetch_rewound_cursors(&self, Services { engines, timelines, .. }: &mut Services) {
         let mut refetch_cursors = |subscriptions: &[Subscription], accepts_difference| {
             let cursors = subscriptions.iter().flat_map(Subscription::list_cursors);
-            cursors.for_each(|cursor| upstream.refetch_rewound_cursor(cursor, accepts_difference));
+            cursors.for_each(|cursor| engines.refetch_rewound_cursor(cursor, accepts_difference));
         };
         if self.version.is_some_and(|version| version.timeline < timelines.get_current_timeline()) {
             refetch_cursors(&self.active_subscriptions, self.accepts_reset_differences);
@@ -87,8 +87,8 @@ impl Connection {
     /// Returns whether another step may be possible.
     fn take_step(&mut self, services: &mut Services) -> Result<bool, Termination> {
         self.lag.version_limit = None;
-        let upstream = &mut services.upstream;
-        let active = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)?;
+        let engines = &mut services.engines;
+        let active = find_readable_range(engines, &self.active_subscriptions, &mut self.waits)?;
         self.stall.set_waiting(
             active.is_none_or(|range| range.next_change.is_some_and(|version| version.max(range.lower) > range.upper)),
         );
@@ -156,18 +156,18 @@ impl Connection {
         // The engine enforces a token's version itself, and gives a reset if the log has lost it.
         let previous_version = self.previous_version.filter(|&version| !group.has_token_at(version));
         let minimum_version = group.minimum_version.max(previous_version);
-        let upstream = &mut services.upstream;
+        let engines = &mut services.engines;
         let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
-        let has_failure = || cursors.clone().any(|cursor| upstream.get_failure(cursor).is_some());
+        let has_failure = || cursors.clone().any(|cursor| engines.get_failure(cursor).is_some());
         if let Some(version) = minimum_version.max(group.resume_version.filter(|_| has_failure())) {
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
-            if upstream.get_highest_frontier() < Some(version) {
-                self.waits.extend(upstream.wait_for_any_link(self.id, version));
+            if engines.get_highest_frontier() < Some(version) {
+                self.waits.extend(engines.wait_for_any_link(self.id, version));
                 return Ok(false);
             }
-            cursors.for_each(|cursor| upstream.retry_failed_cursor(cursor, version));
+            cursors.for_each(|cursor| engines.retry_failed_cursor(cursor, version));
         }
-        let Some(range) = find_readable_range(&mut services.upstream, &group.subscriptions, &mut self.waits)? else {
+        let Some(range) = find_readable_range(&mut services.engines, &group.subscriptions, &mut self.waits)? else {
             return Ok(false);
         };
         if group.suspension.is_some() && !group.has_caught_up(services) {
@@ -178,13 +178,13 @@ impl Connection {
             range.lower.max(active.lower).max(group.lowest_version).max(self.version.unwrap_or(Version::INITIAL));
         if let Some(minimum_version) = minimum_version.filter(|&minimum_version| minimum_version > version) {
             // The client's version need not be the end of a record. A failed view has no frontier.
-            let upper = services.upstream.lower_below_gaps(cursors.clone(), range.upper);
+            let upper = services.engines.lower_below_gaps(cursors.clone(), range.upper);
             version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(upper) };
             if version == upper {
                 group.lowest_version = version;
             }
         }
-        let version = services.skip_discarded(services.upstream.raise_above_gaps(cursors, version));
+        let version = services.skip_discarded(services.engines.raise_above_gaps(cursors, version));
         // If every view has failed, there is no frontier and no result.
         if range.upper != VERSION_MAX
             && group.subscriptions.iter().any(Subscription::has_guard)
@@ -209,8 +209,8 @@ impl Connection {
             self.answer_group(services, group_index, version)?;
             return Ok(true);
         }
-        wait_for_cursors(&mut services.upstream, &group.subscriptions, version, &mut self.waits);
-        wait_for_cursors(&mut services.upstream, &self.active_subscriptions, version, &mut self.waits);
+        wait_for_cursors(&mut services.engines, &group.subscriptions, version, &mut self.waits);
+        wait_for_cursors(&mut services.engines, &self.active_subscriptions, version, &mut self.waits);
         if range.upper < version {
             // A subscription with a longer lag would be suspended as soon as it has joined.
             let wait_max = if self.accepts_suspension { LAG_THRESHOLD } else { Duration::MAX };
@@ -239,11 +239,11 @@ impl Connection {
     ) -> Result<(), Termination> {
         if self.kind == ConnectionKind::Query {
             let subscription = &self.pending_groups[group_index].subscriptions[0];
-            return Err(match subscription.find_error(&services.upstream, version) {
+            return Err(match subscription.find_error(&services.engines, version) {
                 Some(error) => Termination::Error(error),
                 None => {
                     let body = subscription.encode_rows(services, version)?.into();
-                    Termination::Answered(services.upstream.subjects.charge_bytes(self.id, body))
+                    Termination::Answered(services.engines.subjects.charge_bytes(self.id, body))
                 }
             });
         }
@@ -282,13 +282,13 @@ impl Connection {
         version_limit: Version,
     ) -> Result<bool, Termination> {
         let has_subscriptions = !self.active_subscriptions.is_empty();
-        let frontier = if has_subscriptions { Some(active.upper) } else { services.upstream.get_highest_frontier() };
+        let frontier = if has_subscriptions { Some(active.upper) } else { services.engines.get_highest_frontier() };
         // If every view has failed, there is no frontier.
         let frontier =
             frontier.map(|upper| if upper == VERSION_MAX { services.skip_discarded(active.lower) } else { upper });
         let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
         let reachable =
-            frontier.map(|frontier| services.upstream.lower_below_gaps(cursors.clone(), frontier.min(version_limit)));
+            frontier.map(|frontier| services.engines.lower_below_gaps(cursors.clone(), frontier.min(version_limit)));
         let is_empty_update_due = std::mem::take(&mut self.is_empty_update_due) && reachable > self.version;
         let fork =
             self.version.map(|version| services.skip_discarded(version)).filter(|&fork| Some(fork) > self.version);
@@ -312,11 +312,11 @@ impl Connection {
         }
         if let Some(goal) = [urgent_goal, active.next_change].into_iter().flatten().min() {
             let goal = goal.max(active.lower).max(reachable.unwrap_or(goal));
-            let goal = services.skip_discarded(services.upstream.raise_above_gaps(cursors, goal));
+            let goal = services.skip_discarded(services.engines.raise_above_gaps(cursors, goal));
             if has_subscriptions {
-                wait_for_cursors(&mut services.upstream, &self.active_subscriptions, goal, &mut self.waits);
+                wait_for_cursors(&mut services.engines, &self.active_subscriptions, goal, &mut self.waits);
             } else if Some(goal) > frontier {
-                self.waits.extend(services.upstream.wait_for_any_link(self.id, goal));
+                self.waits.extend(services.engines.wait_for_any_link(self.id, goal));
             }
         }
         Ok(false)
@@ -327,7 +327,7 @@ impl Connection {
         end_failed_subscriptions(services, &mut self.active_subscriptions, version);
         if Some(version) <= self.version {
             for subscription in &mut self.active_subscriptions {
-                subscription.consume_changes(&mut services.upstream, version);
+                subscription.consume_changes(&mut services.engines, version);
             }
             return Ok(());
         }
@@ -359,16 +359,16 @@ impl PendingGroup {
 /// Returns `None` while some cursor is detached. Suspended cursors fetch again once the others have caught up with
 /// the version at which they were suspended; any earlier, their deltas would only accumulate again.
 fn find_readable_range(
-    upstream: &mut Upstream,
+    engines: &mut Engines,
     subscriptions: &[Subscription],
     waits: &mut Vec<Wait>,
 ) -> Result<Option<ReadableRange>, Termination> {
     let binding_versions = subscriptions.iter().map(|subscription| subscription.binding_version);
-    let lower = binding_versions.fold(upstream.known_history_start, Version::max);
+    let lower = binding_versions.fold(engines.known_history_start, Version::max);
     let mut range = ReadableRange { lower, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
     let (mut is_fetching, mut suspended_since) = (false, None);
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
-        match upstream.get_cursor_status(cursor) {
+        match engines.get_cursor_status(cursor) {
             CursorStatus::Readable { lower, upper, next_change, reset_bytes } => {
                 range.reset_bytes += reset_bytes;
                 range.lower = range.lower.max(lower);
@@ -383,16 +383,16 @@ fn find_readable_range(
     match suspended_since {
         _ if is_fetching => {}
         None => return Ok(Some(range)),
-        Some(version) if range.upper < version => wait_for_cursors(upstream, subscriptions, version, waits),
-        Some(_) => subscriptions.iter().flat_map(Subscription::list_cursors).for_each(|id| upstream.resume_cursor(id)),
+        Some(version) if range.upper < version => wait_for_cursors(engines, subscriptions, version, waits),
+        Some(_) => subscriptions.iter().flat_map(Subscription::list_cursors).for_each(|id| engines.resume_cursor(id)),
     }
     Ok(None)
 }
 
-fn wait_for_cursors(upstream: &mut Upstream, subscriptions: &[Subscription], version: Version, waits: &mut Vec<Wait>) {
+fn wait_for_cursors(engines: &mut Engines, subscriptions: &[Subscription], version: Version, waits: &mut Vec<Wait>) {
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
-        if matches!(upstream.get_cursor_status(cursor), CursorStatus::Readable { upper, .. } if upper < version) {
-            waits.extend(upstream.wait_for_cursor(cursor, version));
+        if matches!(engines.get_cursor_status(cursor), CursorStatus::Readable { upper, .. } if upper < version) {
+            waits.extend(engines.wait_for_cursor(cursor, version));
         }
     }
 }
@@ -411,7 +411,7 @@ fn append_results(
     services.output.start_results(message, version);
     for subscription in subscriptions {
         subscription.append_result(services, connection, message, version)?;
-        subscription.consume_changes(&mut services.upstream, version);
+        subscription.consume_changes(&mut services.engines, version);
     }
     services.output.finish_results();
     Ok(())

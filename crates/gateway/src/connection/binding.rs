@@ -80,12 +80,12 @@ impl Connection {
         for group_index in 0..self.pending_groups.len() {
             let group = &mut self.pending_groups[group_index];
             if let Some(version) = group.defer_resumes_without_writer(services) {
-                self.waits.extend(services.upstream.wait_for_any_link(self.id, version));
+                self.waits.extend(services.engines.wait_for_any_link(self.id, version));
                 continue;
             }
             if group.is_resume_version_lost(services) {
                 group.resume_version = None;
-                self.previous_version.take_if(|version| services.upstream.get_highest_frontier() < Some(*version));
+                self.previous_version.take_if(|version| services.engines.get_highest_frontier() < Some(*version));
             }
             if group.unbound_requests.is_empty() {
                 continue;
@@ -99,7 +99,7 @@ impl Connection {
                 has_bound_requests = true;
             }
             if let Some(version) = self.pending_groups[group_index].find_unreached_version(services) {
-                self.waits.extend(services.upstream.wait_for_any_link(self.id, version));
+                self.waits.extend(services.engines.wait_for_any_link(self.id, version));
             }
         }
         if has_bound_requests {
@@ -128,7 +128,7 @@ impl PendingGroup {
             if !is_selected(services, subscription) {
                 return true;
             }
-            subscription.close_cursors(&mut services.upstream);
+            subscription.close_cursors(&mut services.engines);
             self.unbound_requests.push(subscription.create_request());
             false
         });
@@ -140,7 +140,7 @@ impl PendingGroup {
         let find_unreached_version = |services: &Services, token: Option<&ResumeToken>| {
             services.filter_unreached_version(find_token_version(services.log_tag, token?))
         };
-        if !services.freshness.is_behind(services.upstream.get_highest_frontier(), STALENESS_THRESHOLD, services.now) {
+        if !services.freshness.is_behind(services.engines.get_highest_frontier(), STALENESS_THRESHOLD, services.now) {
             return None;
         }
         let bound_tokens = self.subscriptions.iter().map(|subscription| subscription.resume_token.as_deref());
@@ -171,7 +171,7 @@ impl PendingGroup {
     /// margin covers the unknown transit time of attestations.
     fn is_resume_version_lost(&self, services: &Services) -> bool {
         self.find_unreached_version(services).is_some()
-            && services.freshness.get_current_time(services.upstream.get_highest_frontier())
+            && services.freshness.get_current_time(services.engines.get_highest_frontier())
                 > Some(self.requested_at + STALENESS_THRESHOLD)
     }
 

@@ -11,8 +11,8 @@ use livejoin_protocol::client::error_code;
 
 use super::subscription::Subscription;
 use super::{Connection, PendingGroup, Services};
+use crate::engines::VERSION_MAX;
 use crate::freshness::LAG_THRESHOLD;
-use crate::upstream::VERSION_MAX;
 
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(500);
 
@@ -79,7 +79,7 @@ impl Connection {
         let mut has_retry = false;
         for subscription in &group.subscriptions {
             if find_failure_version(services, subscription).is_some_and(|it| it < sent_version) {
-                subscription.list_cursors().for_each(|id| services.upstream.retry_failed_cursor(id, retry_version));
+                subscription.list_cursors().for_each(|id| services.engines.retry_failed_cursor(id, retry_version));
                 has_retry = true;
             }
         }
@@ -96,7 +96,7 @@ impl Connection {
 
 /// Returns the lowest version at which the first result or its guard has failed because of the rows there.
 fn find_failure_version(services: &Services, subscription: &Subscription) -> Option<Version> {
-    let failures = subscription.list_cursors().filter_map(|cursor| services.upstream.get_failure(cursor));
+    let failures = subscription.list_cursors().filter_map(|cursor| services.engines.get_failure(cursor));
     let failures =
         failures.filter(|failure| !subscription.is_active() && failure.error.code != error_code::UNAVAILABLE);
     failures.map(|failure| failure.version).min()

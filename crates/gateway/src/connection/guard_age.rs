@@ -12,8 +12,8 @@ use livejoin_protocol::client::error_code;
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, Services};
 use crate::ClientError;
+use crate::engines::CursorId;
 use crate::freshness::GUARD_AGE_MAX;
-use crate::upstream::CursorId;
 
 /// Covers the time until a gateway that has just started receives an attestation.
 const QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ impl Connection {
     ) -> Result<bool, ClientError> {
         let group = &mut self.pending_groups[group_index];
         let cursors = group.subscriptions.iter().chain(&self.active_subscriptions).flat_map(Subscription::list_cursors);
-        let version = services.upstream.lower_below_gaps(cursors, upper);
+        let version = services.engines.lower_below_gaps(cursors, upper);
         group.is_guard_outdated = services.is_guard_outdated(version);
         if !group.is_guard_outdated {
             group.lowest_version = version;

@@ -35,9 +35,9 @@ use self::stall::Stall;
 use self::subscription::Subscription;
 use crate::auth::KeyReference;
 use crate::catalog::Catalog;
+use crate::engines::{Engines, Wait};
 use crate::freshness::Freshness;
 use crate::merge::MergeCache;
-use crate::upstream::{Upstream, Wait};
 use crate::{
     Authenticator, ClientError, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer, Termination, TokenError,
 };
@@ -62,7 +62,7 @@ pub(crate) struct Services {
     pub metrics: GatewayMetrics,
     pub authenticator: Authenticator,
     pub tenant_claim: Option<String>,
-    pub upstream: Upstream,
+    pub engines: Engines,
     /// Of the connection that is being served.
     pub merge_cache: MergeCache,
     /// Present whenever a connection exists.
@@ -82,7 +82,7 @@ pub(crate) struct Services {
     pub freshness: Freshness,
     /// The connections whose lag is checked even while no link lags.
     pub watched_connections: Vec<ConnectionId>,
-    /// `Upstream::get_lowest_frontier` at the last check of lag.
+    /// `Engines::get_lowest_frontier` at the last check of lag.
     pub lowest_frontier: Option<Version>,
     pub now: Instant,
     pub unix_time_s: u64,
@@ -229,21 +229,21 @@ impl Connection {
     }
 
     /// Prefetches what `advance_version` reads for each of `connections`.
-    pub fn prefetch_state(connections: &[&Self], upstream: &Upstream) {
+    pub fn prefetch_state(connections: &[&Self], engines: &Engines) {
         connections.iter().copied().for_each(prefetch_value);
         let subscription_lists = connections.iter().map(|Self { active_subscriptions: subscriptions, .. }| {
             &subscriptions[..subscriptions.len().min(PREFETCHED_SUBSCRIPTION_COUNT_MAX)]
         });
         subscription_lists.clone().for_each(prefetch_value);
         let cursors: SmallVec<[_; 128]> = subscription_lists.flatten().flat_map(Subscription::list_cursors).collect();
-        upstream.prefetch_cursors(&cursors);
+        engines.prefetch_cursors(&cursors);
     }
 
     /// Releases the connection's cursors and waits.
-    pub fn close(mut self, upstream: &mut Upstream) {
-        upstream.subjects.remove_connection(self.id);
-        self.cancel_waits(upstream);
-        self.iter_subscriptions().for_each(|subscription| subscription.close_cursors(upstream));
+    pub fn close(mut self, engines: &mut Engines) {
+        engines.subjects.remove_connection(self.id);
+        self.cancel_waits(engines);
+        self.iter_subscriptions().for_each(|subscription| subscription.close_cursors(engines));
     }
 
     /// Applies the timeouts, about once per second. Returns whether the connection should be advanced.
@@ -269,7 +269,7 @@ impl Connection {
             credentials.key.check_presence().map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
         }
         self.suspend_blocked_cursors(services);
-        self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
+        self.stall.release_held_changes(&mut services.engines, &self.active_subscriptions, services.now);
         let is_heartbeat_due = self.blocked_since.is_none() && self.heartbeat.is_heartbeat_due(services.now);
         // An empty update that would be due before the next heartbeat replaces this one.
         let lead_time = if is_heartbeat_due { self.heartbeat.get_interval() } else { Duration::ZERO };
@@ -298,7 +298,7 @@ impl Connection {
         // Pending groups outlast a usual block. Otherwise each update could block the socket before their fetches end.
         let groups = self.pending_groups.iter().filter(|_| duration >= 2 * self.longest_blocked_duration);
         let subscriptions = self.active_subscriptions.iter().chain(groups.flat_map(|group| &group.subscriptions));
-        subscriptions.flat_map(Subscription::list_cursors).for_each(|cursor| services.upstream.suspend_cursor(cursor));
+        subscriptions.flat_map(Subscription::list_cursors).for_each(|cursor| services.engines.suspend_cursor(cursor));
     }
 
     pub fn handle_writable(&mut self, now: Instant) {
@@ -338,8 +338,8 @@ impl Connection {
         });
     }
 
-    fn cancel_waits(&mut self, upstream: &mut Upstream) {
-        self.waits.drain(..).for_each(|wait| upstream.cancel_wait(wait));
+    fn cancel_waits(&mut self, engines: &mut Engines) {
+        self.waits.drain(..).for_each(|wait| engines.cancel_wait(wait));
     }
 }
 
@@ -363,7 +363,7 @@ impl Services {
     fn skip_discarded(&self, version: Version) -> Version {
         let version = self.find_unissued_range(version).map_or(version, PositionGap::get_end_version);
         match self.timelines.get_forks().last() {
-            Some(&fork) if version < fork && self.upstream.is_discarded(version) => fork,
+            Some(&fork) if version < fork && self.engines.is_discarded(version) => fork,
             _ => version,
         }
     }

@@ -65,7 +65,7 @@ impl Connection {
                 }
                 self.retain_subscriptions(|subscription| {
                     let is_removed = ids.binary_search(&subscription.id).is_ok();
-                    is_removed.then(|| subscription.close_cursors(&mut services.upstream)).is_none()
+                    is_removed.then(|| subscription.close_cursors(&mut services.engines)).is_none()
                 });
                 Ok(())
             }
@@ -96,7 +96,7 @@ impl Connection {
         let mut has_error = false;
         self.retain_subscriptions(|subscription| {
             let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
-            subscription.close_cursors(&mut services.upstream);
+            subscription.close_cursors(&mut services.engines);
             services.append_error(Some(subscription.id), error);
             has_error = true;
             false
@@ -104,7 +104,7 @@ impl Connection {
         if has_error {
             // No update may follow the error at a version at which that subscription was still valid.
             self.retain_subscriptions(|subscription| {
-                subscription.binding_version = services.upstream.context_version;
+                subscription.binding_version = services.engines.context_version;
                 true
             });
         }
@@ -134,9 +134,9 @@ impl Connection {
     pub(super) fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
         let identity = services.authenticator.verify_token(token, services.unix_time_s)?;
         let subject = format_subject(&identity.claims, token);
-        services.upstream.subjects.admit_connection(self.id, subject.clone(), &services.config)?;
+        services.engines.subjects.admit_connection(self.id, subject.clone(), &services.config)?;
         if self.credentials.is_none() {
-            self.admitted_at = services.upstream.subjects.reserve_admission(subject, services.now, &services.config)?;
+            self.admitted_at = services.engines.subjects.reserve_admission(subject, services.now, &services.config)?;
             if self.admitted_at > services.now {
                 services.timers.insert((self.admitted_at, self.id));
             }
@@ -152,7 +152,7 @@ impl Connection {
             connection: self.id,
             claims: serde_json::from_str(claims_json).expect("authenticate_token has serialized the claims"),
             subject: services
-                .upstream
+                .engines
                 .subjects
                 .get_account(self.id)
                 .map_or_else(Default::default, |it| it.subject.clone()),

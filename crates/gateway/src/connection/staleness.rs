@@ -12,8 +12,8 @@ use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, Services};
 use crate::Termination;
+use crate::engines::{EngineContact, VERSION_MAX};
 use crate::freshness::LAG_THRESHOLD;
-use crate::upstream::{EngineContact, VERSION_MAX};
 
 /// How far a connection's active subscriptions are behind.
 #[derive(Default)]
@@ -42,10 +42,10 @@ impl Lag {
 
     pub fn measure_frontier(&mut self, subscriptions: &[Subscription], services: &Services) {
         let lower_frontier = |lowest: Version, subscription: &Subscription| {
-            subscription.get_frontier(&services.upstream).map(|frontier| frontier.min(lowest))
+            subscription.get_frontier(&services.engines).map(|frontier| frontier.min(lowest))
         };
         match subscriptions.iter().try_fold(self.version_limit.unwrap_or(VERSION_MAX), lower_frontier) {
-            Some(VERSION_MAX) => self.set_frontier(services.upstream.get_highest_frontier()),
+            Some(VERSION_MAX) => self.set_frontier(services.engines.get_highest_frontier()),
             Some(frontier) if !self.has_empty_range => self.set_frontier(Some(frontier)),
             _ => _ = self.detached_since.get_or_insert(services.now),
         }
@@ -86,7 +86,7 @@ impl Connection {
         let is_detached = self.lag.detached_since.is_some();
         if is_detached {
             // The connection holds its fetch answers until the last one has arrived.
-            services.upstream.subjects.check_held_bytes(self.id, &services.config)?;
+            services.engines.subjects.check_held_bytes(self.id, &services.config)?;
         }
         let has_pending_groups = self.accepts_suspension && !self.pending_groups.is_empty();
         let is_unchecked = was_watched && self.blocked_since.is_some();
@@ -132,10 +132,10 @@ impl Services {
 
     /// Returns the earliest stage that is behind, given that some result is.
     pub(super) fn find_stale_cause(&self) -> StaleCause {
-        if !self.freshness.is_behind(self.upstream.get_highest_frontier(), LAG_THRESHOLD, self.now) {
+        if !self.freshness.is_behind(self.engines.get_highest_frontier(), LAG_THRESHOLD, self.now) {
             return StaleCause::Query;
         }
-        match self.upstream.get_engine_contact(self.now) {
+        match self.engines.get_engine_contact(self.now) {
             EngineContact::Following => self.freshness.find_stale_cause(self.now),
             EngineContact::AllWithoutLog | EngineContact::SomeWithoutLog => StaleCause::Log,
             EngineContact::Unreachable => StaleCause::NoEngine,

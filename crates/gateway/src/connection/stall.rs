@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 
 use super::subscription::Subscription;
-use crate::upstream::{CursorStatus, Upstream};
+use crate::engines::{CursorStatus, Engines};
 
 /// Longer than an engine failover, whose answers should not be fetched twice.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,12 +38,12 @@ impl Stall {
         }
     }
 
-    pub fn release_held_changes(&mut self, upstream: &mut Upstream, subscriptions: &[Subscription], now: Instant) {
+    pub fn release_held_changes(&mut self, engines: &mut Engines, subscriptions: &[Subscription], now: Instant) {
         if matches!(self, Self::None) {
             return;
         }
         let list_cursors = || subscriptions.iter().flat_map(Subscription::list_cursors);
-        let frontiers = list_cursors().filter_map(|cursor| match upstream.get_cursor_status(cursor) {
+        let frontiers = list_cursors().filter_map(|cursor| match engines.get_cursor_status(cursor) {
             CursorStatus::Readable { upper, .. } => Some(upper),
             CursorStatus::Fetching => Some(Version::INITIAL),
             CursorStatus::Suspended { .. } | CursorStatus::Diverged => None,
@@ -53,12 +53,12 @@ impl Stall {
             Self::Observed(frontier, since) if frontier == lowest_frontier && now < since + STALL_TIMEOUT => {}
             Self::Observed(frontier, _) if frontier == lowest_frontier => {
                 for cursor in list_cursors() {
-                    if let CursorStatus::Readable { upper, .. } = upstream.get_cursor_status(cursor)
+                    if let CursorStatus::Readable { upper, .. } = engines.get_cursor_status(cursor)
                         && upper > lowest_frontier
-                        && !upstream.has_unconsumed_answer(cursor)
-                        && upstream.read_changes(cursor, upper).1.nth(HELD_CHANGE_COUNT_MAX).is_some()
+                        && !engines.has_unconsumed_answer(cursor)
+                        && engines.read_changes(cursor, upper).1.nth(HELD_CHANGE_COUNT_MAX).is_some()
                     {
-                        upstream.suspend_cursor(cursor);
+                        engines.suspend_cursor(cursor);
                     }
                 }
             }

@@ -14,10 +14,10 @@ use smallvec::SmallVec;
 
 use super::Services;
 use crate::catalog::{PreparedQuery, ViewSpec};
+use crate::engines::{CursorId, CursorRole, CursorStart, CursorStatus, Engines, VERSION_MAX};
 use crate::merge::{self, MergeCache, MergeError};
 use crate::output::{ResultEntry, ResultsMessage, SHARED_BYTES_MIN, append_json};
 use crate::subjects::format_claim;
-use crate::upstream::{CursorId, CursorRole, CursorStart, CursorStatus, Upstream, VERSION_MAX};
 use crate::{ClientError, ConnectionId, GatewayMetrics};
 
 /// The views that the guards of one connection may have for single elements of arrays.
@@ -93,7 +93,7 @@ impl Subscription {
             query: binding.query,
             params: request.params.clone(),
             resume_token: request.resume.clone().map(Box::new),
-            result: services.upstream.open_cursor(
+            result: services.engines.open_cursor(
                 subscriber.connection,
                 binding.view,
                 &tenant,
@@ -101,10 +101,10 @@ impl Subscription {
                 start,
             ),
             guards: SmallVec::new(),
-            binding_version: services.upstream.context_version,
+            binding_version: services.engines.context_version,
             is_active: false,
         };
-        subscription.replace_guards(&mut services.upstream, subscriber, &tenant, binding.guards);
+        subscription.replace_guards(&mut services.engines, subscriber, &tenant, binding.guards);
         Ok(subscription)
     }
 
@@ -119,44 +119,44 @@ impl Subscription {
         let binding = services.get_catalog().bind_query(&self.query.name, &self.params, &subscriber.claims)?;
         subscriber.reserve_element_guards(&binding.guards, self.count_element_guards())?;
         let tenant = subscriber.get_tenant(services, &binding.query);
-        let upstream = &mut services.upstream;
-        let old_view = upstream.get_view_spec(self.result);
+        let engines = &mut services.engines;
+        let old_view = engines.get_view_spec(self.result);
         if *old_view != binding.view {
             // The other fields choose where and when the result is computed.
             let is_same_result = old_view.query_fingerprint == binding.view.query_fingerprint
                 && old_view.parameters == binding.view.parameters;
-            let mut start = upstream.close_cursor(self.result);
+            let mut start = engines.close_cursor(self.result);
             // The token of a pending subscription may be from the new view already, so the engine judges it.
             if self.is_active && !is_same_result {
                 start.forced_reset = Some(ResetReason::QueryChanged);
             }
-            self.result = upstream.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
-            self.binding_version = upstream.context_version;
+            self.result = engines.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
+            self.binding_version = engines.context_version;
         }
         self.query = binding.query;
-        self.replace_guards(upstream, subscriber, &tenant, binding.guards);
+        self.replace_guards(engines, subscriber, &tenant, binding.guards);
         Ok(())
     }
 
     fn replace_guards(
         &mut self,
-        upstream: &mut Upstream,
+        engines: &mut Engines,
         subscriber: &Subscriber,
         tenant: &Arc<str>,
         specs: Vec<ViewSpec>,
     ) {
-        if self.guards.iter().map(|&guard| upstream.get_view_spec(guard)).eq(&specs) {
+        if self.guards.iter().map(|&guard| engines.get_view_spec(guard)).eq(&specs) {
             return;
         }
-        self.binding_version = upstream.context_version;
+        self.binding_version = engines.context_version;
         let (minimum_version, is_active) = (subscriber.version, self.is_active);
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
-        let open_guard = |spec| upstream.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start);
+        let open_guard = |spec| engines.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start);
         let mut old_guards = std::mem::replace(&mut self.guards, specs.into_iter().map(open_guard).collect());
         // The earliest denial is passed on last, and so is kept: a rewind may discard only the later ones.
-        old_guards.sort_by_key(|&guard| Reverse(upstream.get_failure(guard).map(|failure| failure.version)));
+        old_guards.sort_by_key(|&guard| Reverse(engines.get_failure(guard).map(|failure| failure.version)));
         for old_guard in old_guards {
-            upstream.close_replaced_guard(old_guard, self.guards.first().copied());
+            engines.close_replaced_guard(old_guard, self.guards.first().copied());
         }
     }
 
@@ -182,42 +182,42 @@ impl Subscription {
     }
 
     /// Returns the lowest frontier of the result and the guards, or `None` while one is detached.
-    pub fn get_frontier(&self, upstream: &Upstream) -> Option<Version> {
-        self.list_cursors().try_fold(VERSION_MAX, |lowest, cursor| match upstream.get_cursor_status(cursor) {
+    pub fn get_frontier(&self, engines: &Engines) -> Option<Version> {
+        self.list_cursors().try_fold(VERSION_MAX, |lowest, cursor| match engines.get_cursor_status(cursor) {
             CursorStatus::Readable { upper, .. } => Some(lowest.min(upper)),
             _ => None,
         })
     }
 
-    pub fn close_cursors(&self, upstream: &mut Upstream) {
-        self.list_cursors().for_each(|cursor| _ = upstream.close_cursor(cursor));
+    pub fn close_cursors(&self, engines: &mut Engines) {
+        self.list_cursors().for_each(|cursor| _ = engines.close_cursor(cursor));
     }
 
     /// Returns the error that ends the subscription at or before `version`, which all its cursors can read.
     ///
     /// The guard comes first, because even the failure of a query tells something about its rows.
-    pub fn find_error(&self, upstream: &Upstream, version: Version) -> Option<ClientError> {
-        for guard in self.guards.iter().copied().filter(|&guard| !(self.is_active && upstream.is_cursor_idle(guard))) {
-            if let Some(failure) = upstream.get_failure(guard) {
+    pub fn find_error(&self, engines: &Engines, version: Version) -> Option<ClientError> {
+        for guard in self.guards.iter().copied().filter(|&guard| !(self.is_active && engines.is_cursor_idle(guard))) {
+            if let Some(failure) = engines.get_failure(guard) {
                 let outcome =
                     if failure.error.code == error_code::FORBIDDEN { &failure.error.message } else { "failed" };
                 let message = format!("the guard of query {:?} {outcome}", self.query.name);
                 return Some(ClientError::new(&failure.error.code, message));
             }
-            let mut is_denied = upstream.read_changes(guard, version).1.map(|change| change.row_count == 0);
+            let mut is_denied = engines.read_changes(guard, version).1.map(|change| change.row_count == 0);
             // A first result depends only on the guard at its own version.
             if if self.is_active { is_denied.any(|is_denied| is_denied) } else { is_denied.last() != Some(false) } {
                 let message = format!("the guard of query {:?} returns no row", self.query.name);
                 return Some(ClientError::new(error_code::FORBIDDEN, message));
             }
         }
-        upstream.get_failure(self.result).map(|failure| failure.error.clone())
+        engines.get_failure(self.result).map(|failure| failure.error.clone())
     }
 
     /// Reports the error at `version` and closes the cursors, if there is one. Returns whether there was.
     pub fn end_if_failed(&self, services: &mut Services, version: Version) -> bool {
-        let Some(error) = self.find_error(&services.upstream, version) else { return false };
-        self.close_cursors(&mut services.upstream);
+        let Some(error) = self.find_error(&services.engines, version) else { return false };
+        self.close_cursors(&mut services.engines);
         services.append_error(Some(self.id), error);
         true
     }
@@ -230,27 +230,27 @@ impl Subscription {
         message: ResultsMessage,
         version: Version,
     ) -> Result<(), MergeError> {
-        let Services { upstream, output, merge_cache, metrics, unix_time_us, .. } = services;
+        let Services { engines, output, merge_cache, metrics, unix_time_us, .. } = services;
         let is_first = message == ResultsMessage::Subscribed;
-        if !is_first && upstream.is_cursor_idle(self.result) {
+        if !is_first && engines.is_cursor_idle(self.result) {
             return Ok(());
         }
-        let (kind, changes) = upstream.read_changes(self.result, version);
+        let (kind, changes) = engines.read_changes(self.result, version);
         let (handle, body): (Handle, &ChangeBody) = match changes.clone().enumerate().last() {
             None if is_first => {
-                (upstream.get_client_handle(self.result).expect("the subscription rejoins"), &ChangeBody::default())
+                (engines.get_client_handle(self.result).expect("the subscription rejoins"), &ChangeBody::default())
             }
             None => return Ok(()),
             Some((0, change)) => (change.handle, &change.body),
             Some((_, last_change)) => {
-                let merge = || self.merge_changes(upstream, metrics, connection, version);
+                let merge = || self.merge_changes(engines, metrics, connection, version);
                 (last_change.handle, &merge_cache.get_or_merge(changes.clone(), merge)?)
             }
         };
-        let is_rewound = upstream.is_result_discarded(self.result);
+        let is_rewound = engines.is_result_discarded(self.result);
         output.append_result(ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, is_rewound, body });
         metrics.deliveries.inc();
-        if let Some(commit_time_us) = upstream.get_oldest_commit_time_us(self.result, version) {
+        if let Some(commit_time_us) = engines.get_oldest_commit_time_us(self.result, version) {
             metrics.delivery_latency_seconds.observe(unix_time_us.saturating_sub(commit_time_us) as f64 / 1e6);
         }
         if is_rewound {
@@ -269,30 +269,30 @@ impl Subscription {
         connection: ConnectionId,
         version: Version,
     ) -> Result<bool, MergeError> {
-        let (_, changes) = services.upstream.read_changes(self.result, version);
+        let (_, changes) = services.engines.read_changes(self.result, version);
         let size_bytes: usize = changes.clone().map(|change| change.body.get_size_bytes()).sum();
         if size_bytes < SHARED_BYTES_MIN || changes.clone().nth(1).is_none() {
             return Ok(false);
         }
-        cache.insert_merge(changes, || self.merge_changes(&services.upstream, &services.metrics, connection, version))
+        cache.insert_merge(changes, || self.merge_changes(&services.engines, &services.metrics, connection, version))
     }
 
     fn merge_changes(
         &self,
-        upstream: &Upstream,
+        engines: &Engines,
         metrics: &GatewayMetrics,
         connection: ConnectionId,
         version: Version,
     ) -> Result<ChangeBody, MergeError> {
         metrics.merges.inc();
-        let mut body = merge::merge_changes(upstream.read_changes(self.result, version).1, &self.query.column_names)?;
-        upstream.subjects.charge_change(connection, &mut body);
+        let mut body = merge::merge_changes(engines.read_changes(self.result, version).1, &self.query.column_names)?;
+        engines.subjects.charge_change(connection, &mut body);
         Ok(body)
     }
 
     /// Records that the client has the result at `version`.
-    pub fn consume_changes(&mut self, upstream: &mut Upstream, version: Version) {
-        self.list_cursors().for_each(|cursor| upstream.consume_changes(cursor, version));
+    pub fn consume_changes(&mut self, engines: &mut Engines, version: Version) {
+        self.list_cursors().for_each(|cursor| engines.consume_changes(cursor, version));
         self.is_active = true;
         self.resume_token = None;
     }
@@ -310,7 +310,7 @@ impl Subscription {
         body.extend_from_slice(br#","columns":"#);
         body.extend_from_slice(&self.query.columns_json);
         body.extend_from_slice(br#","rows":"#);
-        merge::append_rows(&mut body, services.upstream.read_changes(self.result, version).1)?;
+        merge::append_rows(&mut body, services.engines.read_changes(self.result, version).1)?;
         body.push(b'}');
         Ok(body)
     }

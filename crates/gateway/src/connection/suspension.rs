@@ -35,18 +35,18 @@ impl Connection {
     /// Suspends the subscriptions that have lagged for `LAG_THRESHOLD` while they delay one that is current. Returns
     /// whether there were any.
     pub(super) fn suspend_lagging_subscriptions(&mut self, services: &mut Services) -> bool {
-        let Services { upstream, freshness, now, .. } = &*services;
+        let Services { engines, freshness, now, .. } = &*services;
         let is_overdue =
             |group: &PendingGroup| group.suspension.is_none() && group.requested_at + LAG_THRESHOLD <= *now;
         let is_active_lagging = self.lag.is_at_least(LAG_THRESHOLD, services);
         if !self.accepts_suspension
             || !(is_active_lagging || self.pending_groups.iter().any(is_overdue))
-            || freshness.is_behind(upstream.get_highest_frontier(), STALENESS_THRESHOLD, *now)
+            || freshness.is_behind(engines.get_highest_frontier(), STALENESS_THRESHOLD, *now)
         {
             return false;
         }
         let required_version = services.get_reachable_version(LAG_THRESHOLD);
-        let is_current = |subscription: &Subscription| subscription.get_frontier(upstream) >= required_version;
+        let is_current = |subscription: &Subscription| subscription.get_frontier(engines) >= required_version;
         let mut subscriptions = Vec::new();
         if is_active_lagging && self.iter_subscriptions().any(is_current) {
             subscriptions.extend(self.active_subscriptions.extract_if(.., |subscription| !is_current(subscription)));
@@ -93,13 +93,13 @@ impl Connection {
 impl PendingGroup {
     pub(super) fn has_caught_up(&self, services: &Services) -> bool {
         let required_version = services.get_reachable_version(REJOIN_LAG).unwrap_or(Version::INITIAL);
-        self.subscriptions.iter().all(|it| it.get_frontier(&services.upstream) >= Some(required_version))
+        self.subscriptions.iter().all(|it| it.get_frontier(&services.engines) >= Some(required_version))
     }
 }
 
 impl Services {
     /// Returns the version that a view needs to be less than `lag` behind, or the highest one that any view can have.
     fn get_reachable_version(&self, lag: Duration) -> Option<Version> {
-        self.freshness.get_required_version(lag, self.now).min(self.upstream.get_highest_frontier())
+        self.freshness.get_required_version(lag, self.now).min(self.engines.get_highest_frontier())
     }
 }

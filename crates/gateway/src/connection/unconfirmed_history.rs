@@ -13,8 +13,8 @@ impl Connection {
         let query_version = self.unbound_query.as_ref().and_then(|request| request.minimum_version);
         let group_versions = self.pending_groups.iter().filter_map(|group| group.minimum_version);
         let mut versions = self.sync_versions.iter().copied().chain(query_version).chain(group_versions);
-        versions.any(|version| services.upstream.is_discarded(version))
-            && !services.upstream.is_history_confirmed(services.now)
+        versions.any(|version| services.engines.is_discarded(version))
+            && !services.engines.is_history_confirmed(services.now)
     }
 
     /// Fails if a `sync` would count as answered by the connection's version, although that is from a lost history,

@@ -15,11 +15,11 @@ use super::cursor::{CursorState, Failure};
 use super::gaps::Gap;
 use super::link::WithheldView;
 use super::view::{Delta, Head};
-use super::{LinkKey, Upstream, ViewKey};
+use super::{Engines, LinkKey, ViewKey};
 use crate::ClientError;
 use crate::subjects::CHARGED_BYTES_MIN;
 
-impl Upstream {
+impl Engines {
     pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, batch: Batch) {
         let last_part = BatchPart { previous: batch.previous, index: batch.part_count, events: batch.events };
         let Some(link_key) = self.apply_part(environment, link_id, last_part, Some(batch.frontier)) else { return };

@@ -6,7 +6,7 @@ use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
-use super::{CursorId, LinkKey, Upstream, ViewKey};
+use super::{CursorId, Engines, LinkKey, ViewKey};
 use crate::account::Charge;
 use crate::catalog::ViewSpec;
 use crate::{ClientError, ConnectionId};
@@ -143,7 +143,7 @@ impl Cursor {
     }
 }
 
-impl Upstream {
+impl Engines {
     pub fn open_cursor(
         &mut self,
         connection: ConnectionId,

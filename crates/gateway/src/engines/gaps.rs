@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use livejoin_progress::Version;
 
-use super::{CursorId, Upstream};
+use super::{CursorId, Engines};
 
 /// Beyond this many gaps of one view, the oldest two count as one.
 const GAP_COUNT_MAX: usize = 1024;
@@ -40,7 +40,7 @@ impl Gaps {
     }
 }
 
-impl Upstream {
+impl Engines {
     /// Returns the lowest version at or above `version` that is in no gap of `cursors`.
     pub fn raise_above_gaps(&self, cursors: impl Iterator<Item = CursorId> + Clone, mut version: Version) -> Version {
         while let Some(gap) = self.find_gap(cursors.clone(), version) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
 
-use super::{LinkKey, Upstream, ViewKey};
+use super::{Engines, LinkKey, ViewKey};
 
 /// The time for which the rate of a transfer is measured before it is judged.
 const MEASUREMENT_DURATION_MIN: Duration = Duration::from_secs(1);
@@ -18,7 +18,7 @@ const REMAINING_DURATION_MIN: Duration = Duration::from_secs(2);
 /// A transfer that starts within this period after a slow one never moves to the link of that one, however long it takes.
 const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
 
-impl Upstream {
+impl Engines {
     pub(super) fn move_slow_transfers(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
         let mut slow_views = Vec::new();

@@ -6,10 +6,10 @@
 use livejoin_cluster::Environment;
 use livejoin_protocol::view::{HEARTBEAT_INTERVAL, ViewRequest};
 
-use super::Upstream;
+use super::Engines;
 use super::link::Link;
 
-impl Upstream {
+impl Engines {
     /// Prefers the engines that follow the log and send their heartbeats. `turn` increases by one per call.
     pub fn send_probe(&self, environment: &mut dyn Environment, probe: u64, turn: usize) {
         let now = environment.get_time();

@@ -15,7 +15,7 @@ use super::link::Link;
 use super::moves::ReportedLoad;
 use super::router::Health;
 use super::view::Opening;
-use super::{LinkKey, Upstream, ViewKey};
+use super::{Engines, LinkKey, ViewKey};
 
 /// A link is unhealthy once it has been silent, or behind another link, for this long.
 const LAG_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,7 +57,7 @@ impl Link {
     }
 }
 
-impl Upstream {
+impl Engines {
     pub fn handle_members(&mut self, members: &[Member], now: Instant) {
         self.router.set_members(members, now);
     }

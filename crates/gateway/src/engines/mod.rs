@@ -60,7 +60,7 @@ pub(crate) struct Wait {
     waiter: Waiter,
 }
 
-pub(crate) struct Upstream {
+pub(crate) struct Engines {
     config: GatewayConfig,
     metrics: GatewayMetrics,
     pub subjects: Subjects,
@@ -99,7 +99,7 @@ pub(crate) struct Upstream {
     woken_connections: Vec<ConnectionId>,
 }
 
-impl Upstream {
+impl Engines {
     pub fn new(config: GatewayConfig, metrics: GatewayMetrics, seed: u64) -> Self {
         Self {
             config,

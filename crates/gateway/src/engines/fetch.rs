@@ -10,7 +10,7 @@ use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange, View
 
 use super::cursor::{Answer, CursorRole, CursorState};
 use super::queue::QueuedFetch;
-use super::{CursorId, Upstream, ViewKey, get_successor};
+use super::{CursorId, Engines, ViewKey, get_successor};
 
 pub(super) struct PendingFetch {
     request_id: u64,
@@ -26,7 +26,7 @@ pub(super) struct PendingFetch {
     cursors: Vec<CursorId>,
 }
 
-impl Upstream {
+impl Engines {
     /// Requests a fetch for the cursor if it is suspended, or adds it to an equivalent fetch.
     pub fn resume_cursor(&mut self, id: CursorId) {
         let cursor = &self.cursors[id];

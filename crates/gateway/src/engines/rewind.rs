@@ -8,9 +8,9 @@ use livejoin_progress::Version;
 use livejoin_protocol::view::{FetchKind, ResetReason};
 
 use super::cursor::CursorState;
-use super::{CursorId, CursorRole, Upstream};
+use super::{CursorId, CursorRole, Engines};
 
-impl Upstream {
+impl Engines {
     /// Returns whether the log's history lacks `version`. That includes a timeline that a restore has lost: an engine
     /// that never read it passes its versions without their changes.
     pub fn is_discarded(&self, version: Version) -> bool {

@@ -13,7 +13,7 @@ use super::cursor::Answer;
 use super::fetch::PendingFetch;
 use super::gaps::Gaps;
 use super::link::{Link, Scope};
-use super::{CursorId, LinkKey, Upstream, ViewKey};
+use super::{CursorId, Engines, LinkKey, ViewKey};
 use crate::account::Charge;
 use crate::catalog::ViewSpec;
 
@@ -132,7 +132,7 @@ impl View {
     }
 }
 
-impl Upstream {
+impl Engines {
     pub(super) fn get_or_create_view(&mut self, spec: ViewSpec, tenant: &Arc<str>) -> ViewKey {
         *self.views_by_spec.entry(spec).or_insert_with_key(|spec| {
             self.views.insert(View {

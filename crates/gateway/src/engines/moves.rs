@@ -21,7 +21,7 @@ use livejoin_protocol::view::{Availability, ViewId, ViewRequest};
 
 use super::router::Health;
 use super::view::View;
-use super::{LinkKey, Upstream, ViewKey};
+use super::{Engines, LinkKey, ViewKey};
 
 /// A link has at most one window of moves in progress, which is this total divided by the number of engines. In a large
 /// cluster, many gateways share the queue of a restarted engine; in a small one, each has many views to move before a drain
@@ -85,7 +85,7 @@ impl Moves {
     }
 }
 
-impl Upstream {
+impl Engines {
     /// Returns a deadline while moves remain.
     pub(super) fn advance_moves(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();

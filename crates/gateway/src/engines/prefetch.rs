@@ -7,13 +7,13 @@ use livejoin_data::{prefetch_address, prefetch_value};
 use livejoin_protocol::view::ViewEvent;
 use smallvec::SmallVec;
 
-use super::{CursorId, LinkKey, Upstream};
+use super::{CursorId, Engines, LinkKey};
 
 /// Bounds the prefetched data, which must stay in the cache until it is read.
 const EVENT_COUNT_MAX: usize = 64;
 const CURSORS_PER_VIEW_MAX: usize = 8;
 
-impl Upstream {
+impl Engines {
     /// Prefetches what applying the first deltas among `events` reads.
     pub(super) fn prefetch_deltas(&self, link: LinkKey, events: &[ViewEvent]) {
         let find_key = |event: &ViewEvent| match event {

@@ -8,7 +8,7 @@ use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::view::{FetchKind, ResultChange};
 
 use super::cursor::CursorState;
-use super::{CursorId, Upstream, VERSION_MAX};
+use super::{CursorId, Engines, VERSION_MAX};
 use crate::merge::{MergeCache, merge_changes};
 
 /// The merges for the cursors of one view, up to its newest delta.
@@ -19,7 +19,7 @@ pub(super) struct Compactions {
     whole_result: Option<ChangeBody>,
 }
 
-impl Upstream {
+impl Engines {
     pub fn has_unconsumed_answer(&self, id: CursorId) -> bool {
         matches!(self.cursors[id].state, CursorState::Attached { answer: Some(_), .. })
     }
