@@ -119,8 +119,12 @@ impl LinkHealth {
         self.silent_since = self.silent_since.map(|since| since + pause.min(now - since));
     }
 
+    pub fn get_silence(&self, now: Instant) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn get_status(&self, now: Instant) -> LinkStatus {
-        match self.silent_since.map_or(Duration::ZERO, |since| now - since) {
+        match self.get_silence(now) {
             silence if silence >= self.kind.get_expiry_timeout(self.state) => LinkStatus::Expired,
             silence if silence >= self.kind.get_overdue_timeout() => LinkStatus::Overdue,
             _ => LinkStatus::Responsive,

@@ -166,7 +166,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     /// Returns whether the gateway reaches an engine that follows the log.
     pub fn is_log_followed(&self) -> bool {
-        self.services.engines.is_log_followed(self.services.now)
+        self.services.engines.links.is_log_followed(self.services.now)
     }
 
     /// Reports that no other gateway is current either, so that this one does not count as cut off for a while.
@@ -332,7 +332,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             return self.services.engines.abandon_link(environment, link);
         }
         if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
-            let outcome = if self.services.engines.is_log_followed(self.services.now) {
+            let outcome = if self.services.engines.links.is_log_followed(self.services.now) {
                 Err("other engines still follow the log in use")
             } else {
                 self.log_succession.switch_log(current, &context)
@@ -346,7 +346,10 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.close_connections(self.connections.keys().collect(), "the log has been replaced");
             self.services.engines.close_links_with_context(environment);
             self.services.freshness.clear_checkpoints();
-            self.services.engines.superseded_log_tags = self.log_succession.superseded_tags.iter().copied().collect();
+            self.services
+                .engines
+                .links
+                .set_superseded_log_tags(self.log_succession.superseded_tags.iter().copied().collect());
             self.context = None;
         }
         if self.context.is_none() && context.has_writer {
@@ -361,7 +364,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tracing::error!(%error, "cannot decode the application of an engine");
             return self.services.engines.abandon_link(environment, link);
         }
-        self.services.engines.accept_context(link, version, self.services.now);
+        self.services.engines.links.accept_context(link, version, self.services.now);
     }
 
     /// Runs before any batch at or above the context's version is applied, so no connection passes a deploy with the
@@ -370,16 +373,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
         if is_deploy {
             let catalog = self.services.catalog.insert(Catalog::new(Application::decode(&context.application)?));
-            self.services.engines.queries_by_fingerprint = catalog.list_prepared_queries().collect();
+            self.services.engines.log.queries_by_fingerprint = catalog.list_prepared_queries().collect();
         }
         self.services.log_tag = context.log_tag;
-        self.services.engines.context_version = context.version;
+        self.services.engines.log.context_version = context.version;
         // One context may stand for several deploys, whose queries and guards are unknown.
         let is_successor = |current: &LogContext| {
             context.previous_deploy_version <= current.version && context.timelines == current.timelines
         };
         if !self.context.as_ref().is_some_and(is_successor) {
-            self.services.engines.known_history_start = context.version;
+            self.services.engines.log.known_history_start = context.version;
         }
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
@@ -389,7 +392,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             if self.services.unissued_ranges != unissued_ranges {
                 self.services.unissued_ranges = unissued_ranges;
                 self.services.unissued_ranges_revision += 1;
-                self.services.engines.known_history_start = context.version;
+                self.services.engines.log.known_history_start = context.version;
             }
             self.services.engines.set_context(&context);
             for id in self.connections.keys().collect::<Vec<_>>() {
@@ -406,14 +409,14 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = self.services.now;
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
-            self.services.engines.handle_own_pause(now);
+            self.services.engines.links.handle_own_pause(now);
         }
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
         if self.context.is_some() || self.log_succession.can_choose_first_log() {
             self.services.engines.handle_tick(environment);
         }
-        self.services.engines.send_probe(environment, self.services.freshness.create_probe(now), self.tick_count);
+        self.services.engines.links.send_probe(environment, self.services.freshness.create_probe(now), self.tick_count);
         self.services.engines.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
         if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
@@ -527,10 +530,10 @@ fn enqueue_connection(
 impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
-            Message::ViewResponse(response) if self.services.engines.has_link(link) => match response {
+            Message::ViewResponse(response) if self.services.engines.links.has_link(link) => match response {
                 ViewResponse::Context(context) => self.handle_context(environment, link, context),
                 ViewResponse::Availability(report) => {
-                    self.services.engines.handle_availability_report(link, report, environment.get_time())
+                    self.services.engines.links.handle_availability_report(link, report, environment.get_time())
                 }
                 ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
                 ViewResponse::Attestation(attestation) => {
@@ -556,7 +559,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
-        self.services.engines.handle_members(members, environment.get_time());
+        self.services.engines.links.router.set_members(members, environment.get_time());
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {

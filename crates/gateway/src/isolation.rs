@@ -32,8 +32,8 @@ impl Isolation {
     }
 
     pub fn update_state(&mut self, engines: &Engines, now: Instant) {
-        let contact = engines.get_engine_contact(now);
-        self.connected_at = self.connected_at.max(engines.get_log_followed_time());
+        let contact = engines.links.get_engine_contact(now);
+        self.connected_at = self.connected_at.max(engines.links.get_log_followed_time());
         if contact == EngineContact::Following {
             if std::mem::take(&mut self.is_isolated) {
                 tracing::info!("reached an engine that follows the log; accepting clients again");

@@ -162,7 +162,7 @@ impl Connection {
         if let Some(version) = minimum_version.max(group.resume_version.filter(|_| has_failure())) {
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
             if engines.get_highest_frontier() < Some(version) {
-                self.waits.extend(engines.wait_for_any_link(self.id, version));
+                self.waits.extend(engines.links.wait_for_any_link(self.id, version));
                 return Ok(false);
             }
             cursors.for_each(|cursor| engines.retry_failed_cursor(cursor, version));
@@ -316,7 +316,7 @@ impl Connection {
             if has_subscriptions {
                 wait_for_cursors(&mut services.engines, &self.active_subscriptions, goal, &mut self.waits);
             } else if Some(goal) > frontier {
-                self.waits.extend(services.engines.wait_for_any_link(self.id, goal));
+                self.waits.extend(services.engines.links.wait_for_any_link(self.id, goal));
             }
         }
         Ok(false)
@@ -364,7 +364,7 @@ fn find_readable_range(
     waits: &mut Vec<Wait>,
 ) -> Result<Option<ReadableRange>, Termination> {
     let binding_versions = subscriptions.iter().map(|subscription| subscription.binding_version);
-    let lower = binding_versions.fold(engines.known_history_start, Version::max);
+    let lower = binding_versions.fold(engines.log.known_history_start, Version::max);
     let mut range = ReadableRange { lower, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
     let (mut is_fetching, mut suspended_since) = (false, None);
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {

@@ -80,7 +80,7 @@ impl Connection {
         for group_index in 0..self.pending_groups.len() {
             let group = &mut self.pending_groups[group_index];
             if let Some(version) = group.defer_resumes_without_writer(services) {
-                self.waits.extend(services.engines.wait_for_any_link(self.id, version));
+                self.waits.extend(services.engines.links.wait_for_any_link(self.id, version));
                 continue;
             }
             if group.is_resume_version_lost(services) {
@@ -99,7 +99,7 @@ impl Connection {
                 has_bound_requests = true;
             }
             if let Some(version) = self.pending_groups[group_index].find_unreached_version(services) {
-                self.waits.extend(services.engines.wait_for_any_link(self.id, version));
+                self.waits.extend(services.engines.links.wait_for_any_link(self.id, version));
             }
         }
         if has_bound_requests {

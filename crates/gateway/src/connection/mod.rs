@@ -339,7 +339,7 @@ impl Connection {
     }
 
     fn cancel_waits(&mut self, engines: &mut Engines) {
-        self.waits.drain(..).for_each(|wait| engines.cancel_wait(wait));
+        self.waits.drain(..).for_each(|wait| engines.links.cancel_wait(wait));
     }
 }
 
@@ -363,7 +363,7 @@ impl Services {
     fn skip_discarded(&self, version: Version) -> Version {
         let version = self.find_unissued_range(version).map_or(version, PositionGap::get_end_version);
         match self.timelines.get_forks().last() {
-            Some(&fork) if version < fork && self.engines.is_discarded(version) => fork,
+            Some(&fork) if version < fork && self.engines.log.is_discarded(version) => fork,
             _ => version,
         }
     }

@@ -40,7 +40,7 @@ impl Connection {
                 minimum_version.map_or(Ok(()), |version| services.check_not_discarded(version))?;
                 let version =
                     services.filter_unreached_version(minimum_version.max(self.previous_version)).ok_or(error)?;
-                self.waits.extend(services.engines.wait_for_any_link(self.id, version));
+                self.waits.extend(services.engines.links.wait_for_any_link(self.id, version));
                 self.unbound_query = Some(request);
             }
         }
@@ -65,7 +65,7 @@ impl Services {
 
     /// Returns whether results above `version` may lack its commit.
     pub(super) fn is_commit_lost(&self, version: Version) -> bool {
-        self.engines.is_discarded(version)
+        self.engines.log.is_discarded(version)
             || self.find_unissued_range(version).is_some()
             || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
     }

@@ -104,7 +104,7 @@ impl Connection {
         if has_error {
             // No update may follow the error at a version at which that subscription was still valid.
             self.retain_subscriptions(|subscription| {
-                subscription.binding_version = services.engines.context_version;
+                subscription.binding_version = services.engines.log.context_version;
                 true
             });
         }

@@ -135,7 +135,7 @@ impl Services {
         if !self.freshness.is_behind(self.engines.get_highest_frontier(), LAG_THRESHOLD, self.now) {
             return StaleCause::Query;
         }
-        match self.engines.get_engine_contact(self.now) {
+        match self.engines.links.get_engine_contact(self.now) {
             EngineContact::Following => self.freshness.find_stale_cause(self.now),
             EngineContact::AllWithoutLog | EngineContact::SomeWithoutLog => StaleCause::Log,
             EngineContact::Unreachable => StaleCause::NoEngine,

@@ -101,7 +101,7 @@ impl Subscription {
                 start,
             ),
             guards: SmallVec::new(),
-            binding_version: services.engines.context_version,
+            binding_version: services.engines.log.context_version,
             is_active: false,
         };
         subscription.replace_guards(&mut services.engines, subscriber, &tenant, binding.guards);
@@ -131,7 +131,7 @@ impl Subscription {
                 start.forced_reset = Some(ResetReason::QueryChanged);
             }
             self.result = engines.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
-            self.binding_version = engines.context_version;
+            self.binding_version = engines.log.context_version;
         }
         self.query = binding.query;
         self.replace_guards(engines, subscriber, &tenant, binding.guards);
@@ -148,7 +148,7 @@ impl Subscription {
         if self.guards.iter().map(|&guard| engines.get_view_spec(guard)).eq(&specs) {
             return;
         }
-        self.binding_version = engines.context_version;
+        self.binding_version = engines.log.context_version;
         let (minimum_version, is_active) = (subscriber.version, self.is_active);
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
         let open_guard = |spec| engines.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start);

@@ -13,7 +13,7 @@ impl Connection {
         let query_version = self.unbound_query.as_ref().and_then(|request| request.minimum_version);
         let group_versions = self.pending_groups.iter().filter_map(|group| group.minimum_version);
         let mut versions = self.sync_versions.iter().copied().chain(query_version).chain(group_versions);
-        versions.any(|version| services.engines.is_discarded(version))
+        versions.any(|version| services.engines.log.is_discarded(version))
             && !services.engines.is_history_confirmed(services.now)
     }
 

@@ -1,139 +1,193 @@
 //! The engine side of a gateway: links, views, and the cursors through which subscriptions read views.
 //!
-//! There is one view per query and parameter values, open on one link. A view holds no rows, only the deltas that
-//! some cursor has not consumed. A cursor is detached, and then holds only the handle and version that its client
-//! has, or it is attached at the version of a fetch answer. Recovery from a fault detaches cursors and fetches again.
+//! Each of `LinkSet`, `ViewTable` and `CursorTable` owns its state, and calls only those before it. `Engines` sequences what
+//! involves all three, and is the interface of connections.
 //!
 //! A batch costs time for its events and for the connections that it wakes. Idle views cost nothing: their frontier is
 //! the link's, computed on demand.
 
-mod batch;
-mod chunks;
-mod compaction;
-mod cursor;
-mod fetch;
-mod gaps;
-mod link;
+mod cursors;
+mod events;
+mod known_log;
+mod links;
 mod moves;
 mod prefetch;
-mod probes;
-mod queue;
-mod rewind;
-mod router;
-mod routing;
-mod slow_transfers;
-mod spread;
-mod view;
+mod views;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::{TimelineHistory, Version};
-use livejoin_protocol::view::LogContext;
-use rustc_hash::FxHashMap;
+use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::view::{Batch, BatchPart, FetchKind, Handle, LogContext, ResultChange};
 use serde_json::json;
-use slotmap::SlotMap;
 
-use self::cursor::Cursor;
-pub(crate) use self::cursor::{CursorRole, CursorStart, CursorStatus, VERSION_MAX};
-use self::link::{Link, Waiter};
-use self::moves::Moves;
-use self::router::Router;
-pub(crate) use self::routing::EngineContact;
-use self::view::View;
-use crate::account::Account;
-use crate::catalog::{PreparedQuery, ViewSpec};
+use self::cursors::{CursorContext, CursorTable, Failure, ViewReaders, is_result_discarded};
+pub(crate) use self::cursors::{CursorRole, CursorStart, CursorStatus};
+use self::events::handle_event;
+use self::known_log::KnownLog;
+use self::links::{CloseCause, LinkSet};
+pub(crate) use self::links::{EngineContact, Wait};
+use self::moves::{Moves, move_slow_transfers};
+use self::prefetch::{prefetch_cursors, prefetch_deltas};
+use self::views::ViewTable;
+use crate::catalog::ViewSpec;
 use crate::subjects::Subjects;
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 
-slotmap::new_key_type! {
-    pub(crate) struct CursorId;
-    struct ViewKey;
-    struct LinkKey;
-}
+pub(crate) const VERSION_MAX: Version = Version::new(u32::MAX, u64::MAX);
 
-/// A connection's registration to be woken when a frontier passes a version.
-pub(crate) struct Wait {
-    link: LinkKey,
-    waiter: Waiter,
+slotmap::new_key_type! {
+    pub struct CursorId;
+    pub struct ViewKey;
+    pub struct LinkKey;
 }
 
 pub(crate) struct Engines {
+    pub links: LinkSet,
+    pub log: KnownLog,
+    pub subjects: Subjects,
+    views: ViewTable,
+    cursors: CursorTable,
+    moves: Moves,
+    woken_connections: Vec<ConnectionId>,
     config: GatewayConfig,
     metrics: GatewayMetrics,
-    pub subjects: Subjects,
-    /// Counts the bytes of every `Opening::cached_result`.
-    cache_account: Arc<Account>,
-    pub queries_by_fingerprint: FxHashMap<u64, Arc<PreparedQuery>>,
-    cursors: SlotMap<CursorId, Cursor>,
-    views: SlotMap<ViewKey, View>,
-    /// Randomly seeded, because clients choose the parameters. Never iterated.
-    views_by_spec: HashMap<ViewSpec, ViewKey>,
-    /// Views that have fetches and no link.
-    unrouted_views: BTreeSet<ViewKey>,
-    links: SlotMap<LinkKey, Link>,
-    links_by_id: FxHashMap<LinkId, LinkKey>,
-    router: Router,
-    /// Spreads the gateways' spare links over the engines.
-    seed: u64,
-    moves: Moves,
-    next_lease_at: Option<Instant>,
-    /// The highest frontier of any link at recent ticks, the oldest first.
-    recent_frontiers: VecDeque<(Instant, Option<Version>)>,
-    /// The source of view ids and request ids.
-    next_id: u64,
-    buffered_bytes: usize,
-    /// The version of the newest context. No fetch is answered below it.
-    pub context_version: Version,
-    /// From this version on, the log has no fork or gap, and every deploy has been adopted. No result is sent below it.
-    pub known_history_start: Version,
-    /// No view has a gap at or above this version.
-    highest_gap_end: Version,
-    timelines: TimelineHistory,
-    /// A copy of `LogSuccession::superseded_tags`.
-    pub superseded_log_tags: Vec<u32>,
-    /// The log's tag, and the highest version of any adopted context or closed link.
-    highest_version: Option<(u32, Version)>,
-    woken_connections: Vec<ConnectionId>,
 }
 
+/// The methods for the gateway's event loop.
 impl Engines {
     pub fn new(config: GatewayConfig, metrics: GatewayMetrics, seed: u64) -> Self {
         Self {
+            links: LinkSet::new(metrics.clone(), seed),
+            log: KnownLog::new(),
+            subjects: Subjects::default(),
+            views: ViewTable::default(),
+            cursors: CursorTable::default(),
+            moves: Moves::default(),
+            woken_connections: Vec::new(),
             config,
             metrics,
-            subjects: Subjects::default(),
-            cache_account: Arc::default(),
-            queries_by_fingerprint: FxHashMap::default(),
-            cursors: SlotMap::default(),
-            views: SlotMap::default(),
-            views_by_spec: HashMap::new(),
-            unrouted_views: BTreeSet::new(),
-            links: SlotMap::default(),
-            links_by_id: FxHashMap::default(),
-            router: Router::default(),
-            seed,
-            moves: Moves::default(),
-            next_lease_at: None,
-            recent_frontiers: VecDeque::new(),
-            next_id: 0,
-            buffered_bytes: 0,
-            context_version: Version::INITIAL,
-            known_history_start: Version::INITIAL,
-            highest_gap_end: Version::INITIAL,
-            timelines: TimelineHistory::default(),
-            superseded_log_tags: Vec::new(),
-            highest_version: None,
-            woken_connections: Vec::new(),
         }
     }
 
+    fn split_cursors(&mut self) -> (&mut CursorTable, CursorContext<'_>) {
+        let Self { links, log, subjects, views, cursors, woken_connections, config, metrics, .. } = self;
+        (cursors, CursorContext { views, links, woken_connections, log, subjects, config, metrics })
+    }
+
+    fn get_readers(&mut self, key: ViewKey) -> ViewReaders<'_> {
+        let (table, context) = self.split_cursors();
+        ViewReaders { table, context, key }
+    }
+
     pub fn set_context(&mut self, context: &LogContext) {
-        self.timelines = context.timelines.clone();
-        let highest_version = self.highest_version.filter(|(log_tag, _)| *log_tag == context.log_tag);
-        self.highest_version = highest_version.max(Some((context.log_tag, context.version)));
+        self.log.timelines = context.timelines.clone();
+        self.links.record_version(context.log_tag, context.version);
+    }
+
+    pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, mut batch: Batch) {
+        let events = std::mem::take(&mut batch.events);
+        let last_part = BatchPart { previous: batch.previous, index: batch.part_count, events };
+        if let Some(key) = self.apply_part(environment, link_id, last_part, Some(batch.frontier)) {
+            self.links[key].finish_batch(&batch, environment.get_time(), &mut self.woken_connections);
+        }
+    }
+
+    pub fn handle_batch_part(&mut self, environment: &mut dyn Environment, link_id: LinkId, part: BatchPart) {
+        if let Some(key) = self.apply_part(environment, link_id, part, None) {
+            self.links[key].finish_part(environment.get_time());
+        }
+    }
+
+    /// Applies the events and returns the link, unless they do not continue it. `frontier` is that of a last part.
+    fn apply_part(
+        &mut self,
+        environment: &mut dyn Environment,
+        link_id: LinkId,
+        part: BatchPart,
+        frontier: Option<Frontier>,
+    ) -> Option<LinkKey> {
+        let link_key = self.links.find_key(link_id)?;
+        let link = &self.links[link_key];
+        if !link.has_context() || !link.frontier.is_continued_by(&part, frontier) {
+            tracing::error!(
+                engine = link.get_address(), complete_version = ?link.frontier.get_complete_version(), previous = ?part.previous,
+                expected_index = link.frontier.get_part_count(), index = part.index, ?frontier,
+                "a batch does not continue its link"
+            );
+            self.metrics.broken_chains.inc();
+            self.abandon_link(environment, link_id);
+            return None;
+        }
+        let now = environment.get_time();
+        prefetch_deltas(&self.cursors, &self.views, link, &part.events);
+        for event in part.events {
+            match self.links[link_key].views.find_key(event.get_view()) {
+                Some(key) => handle_event(&mut self.get_readers(key), link_key, event, now),
+                // The event belongs to a warm-up, or has crossed the `Close` of its view.
+                None => self.moves.handle_event(event.get_view()),
+            }
+        }
+        Some(link_key)
+    }
+
+    /// Closes a link whose engine cannot be used, and tries the engine again later.
+    pub fn abandon_link(&mut self, environment: &mut dyn Environment, link_id: LinkId) {
+        environment.close_link(link_id);
+        self.handle_link_closed(link_id, environment.get_time());
+    }
+
+    pub fn handle_link_closed(&mut self, link_id: LinkId, now: Instant) {
+        if let Some(key) = self.links.find_key(link_id) {
+            self.remove_link(key, CloseCause::Failure, now);
+        }
+    }
+
+    /// Closes the links whose frontiers belong to a log that has been replaced.
+    pub fn close_links_with_context(&mut self, environment: &mut dyn Environment) {
+        for key in self.links.list_keys() {
+            if self.links[key].has_context() {
+                self.close_link(environment, key, CloseCause::Unneeded);
+            }
+        }
+        self.links.forget_recent_frontiers();
+    }
+
+    fn close_link(&mut self, environment: &mut dyn Environment, key: LinkKey, cause: CloseCause) {
+        environment.close_link(self.links[key].get_id());
+        self.remove_link(key, cause, environment.get_time());
+    }
+
+    fn remove_link(&mut self, key: LinkKey, cause: CloseCause, now: Instant) {
+        for view in self.links[key].views.list_sorted_keys() {
+            self.get_readers(view).reopen_view(None);
+        }
+        self.links.remove_link(key, cause, now, &mut self.woken_connections);
+    }
+
+    pub fn handle_tick(&mut self, environment: &mut dyn Environment) {
+        let now = environment.get_time();
+        let expected_progress = self.links.start_tick(environment);
+        for key in self.links.list_keys() {
+            if let Some(cause) = self.links.review_link(key, expected_progress, now) {
+                self.close_link(environment, key, cause);
+            }
+        }
+        move_slow_transfers(environment, self);
+        self.links.finish_tick(environment);
+    }
+
+    /// Routes views and sends requests. Returns a deadline while views are being moved.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let mut moves = std::mem::take(&mut self.moves);
+        let deadline = moves.route_views(environment, self);
+        self.moves = moves;
+        let fetch_count =
+            self.views.send_fetches(environment, &mut self.links, self.config.max_fetches_in_flight.into());
+        self.metrics.fetches.inc_by(fetch_count as u64);
+        self.links.send_requests(environment);
+        deadline
     }
 
     /// Yields the connections that may be able to advance, possibly more than once each.
@@ -141,86 +195,155 @@ impl Engines {
         self.woken_connections.drain(..)
     }
 
-    /// Returns the highest frontier of any link, which is where a connection without subscriptions can advance to.
-    pub fn get_highest_frontier(&self) -> Option<Version> {
-        self.links.values().filter_map(Link::get_complete_version).max()
-    }
-
     /// Returns a version that every attached cursor has reached.
     pub fn get_lowest_frontier(&self) -> Option<Version> {
-        let links = self.links.values().filter(|link| !link.views.is_empty());
+        let links = self.links.iter_links().filter(|link| link.views.get_count() > 0);
         let frontiers = links.flat_map(|link| {
-            let withheld_views = link.withheld_views.keys().map(|id| &self.views[link.views[id]]);
-            let withheld_frontiers = withheld_views.filter_map(|view| self.get_view_frontier(view));
-            link.exceptions.values().copied().chain(withheld_frontiers).chain(link.get_complete_version())
+            let withheld_views = link.views.iter_withheld_keys().map(|key| &self.views[key]);
+            withheld_views.filter_map(|view| view.get_frontier(&self.links)).chain(link.frontier.get_lowest_version())
         });
         frontiers.chain(self.get_highest_frontier()).min()
     }
 
-    /// Wakes the connection of `cursor` once the cursor's view is complete through `version`.
-    pub fn wait_for_cursor(&mut self, cursor: CursorId, version: Version) -> Option<Wait> {
-        let cursor = &self.cursors[cursor];
-        let view = &self.views[cursor.view];
-        let link = view.opening.as_ref()?.link;
-        Some(Wait { link, waiter: self.links[link].add_waiter(cursor.connection, version, view.get_scope()) })
-    }
-
-    /// Wakes `connection` once the link with the highest frontier has passed `version`.
-    pub fn wait_for_any_link(&mut self, connection: ConnectionId, version: Version) -> Option<Wait> {
-        let (key, link) = self.links.iter_mut().max_by_key(|(_, link)| link.get_complete_version())?;
-        Some(Wait { link: key, waiter: link.add_waiter(connection, version, None) })
-    }
-
-    pub fn cancel_wait(&mut self, wait: Wait) {
-        if let Some(link) = self.links.get_mut(wait.link) {
-            link.remove_waiter(&wait.waiter);
-        }
-    }
-
-    /// Routes views and sends requests. Returns a deadline while views are being moved.
-    pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        let deadline = self.route_views(environment);
-        self.send_fetches(environment);
-        self.links.values_mut().for_each(|link| link.send_requests(environment, self.highest_version));
-        deadline
-    }
-
     pub fn update_gauges(&self) {
-        self.metrics.subscriptions.set(self.cursors.len() as i64);
-        self.metrics.views.set(self.views.len() as i64);
-        self.metrics.engine_links.set(self.links.len() as i64);
-        self.metrics.queued_fetches.set(self.links.values().map(|link| link.fetches.get_queued_count() as i64).sum());
-        self.metrics.buffered_bytes.set(self.buffered_bytes as i64);
+        self.metrics.subscriptions.set(self.cursors.get_count() as i64);
+        self.metrics.views.set(self.views.get_count() as i64);
+        self.metrics.engine_links.set(self.links.iter_links().len() as i64);
+        self.metrics
+            .queued_fetches
+            .set(self.links.iter_links().map(|link| link.fetches.get_queued_count() as i64).sum());
+        self.metrics.buffered_bytes.set(self.views.get_buffered_bytes() as i64);
     }
 
     pub fn get_status(&self) -> serde_json::Value {
-        let describe_link = |link: &Link| {
-            json!({
-                "address": link.address,
-                "health": self.router.get_health(&link.address),
-                "frontier": link.get_complete_version(),
-                "exception_count": link.exceptions.len(),
-                "view_count": link.views.len(),
-                "queued_fetch_count": link.fetches.get_queued_count(),
-            })
-        };
         json!({
-            "subscription_count": self.cursors.len(),
-            "view_count": self.views.len(),
-            "buffered_bytes": self.buffered_bytes,
+            "subscription_count": self.cursors.get_count(),
+            "view_count": self.views.get_count(),
+            "buffered_bytes": self.views.get_buffered_bytes(),
             "unsent_bytes": self.subjects.get_held_bytes(),
             "frontier": self.get_highest_frontier(),
-            "engines": self.links.values().map(describe_link).collect::<Vec<_>>(),
+            "engines": self.links.describe_links(),
         })
-    }
-
-    fn allocate_id(&mut self) -> u64 {
-        self.next_id += 1;
-        self.next_id
     }
 }
 
-/// Returns the lowest version above `version`. It need not be the end of a record.
-fn get_successor(version: Version) -> Version {
-    Version::new(version.timeline, version.position.saturating_add(1))
+/// The methods for connections. `Cursor`, `CursorTable` and `ViewTable` document those of the same names.
+impl Engines {
+    /// Returns the highest frontier of any link, which is where a connection without subscriptions can advance to.
+    pub fn get_highest_frontier(&self) -> Option<Version> {
+        self.links.get_highest_frontier()
+    }
+
+    /// Returns whether an engine that has read the newest known fork currently follows the log.
+    pub fn is_history_confirmed(&self, now: Instant) -> bool {
+        self.links.is_log_followed_from(self.log.get_newest_fork(), now)
+    }
+
+    /// Wakes the connection of `id` once the cursor's view is complete through `version`.
+    pub fn wait_for_cursor(&mut self, id: CursorId, version: Version) -> Option<Wait> {
+        let cursor = &self.cursors[id];
+        let view = &self.views[cursor.get_view()];
+        let opening = view.get_opening()?;
+        let scope = opening.get_scope(view.get_spec());
+        Some(self.links.add_wait(opening.get_link(), cursor.get_connection(), version, Some(scope)))
+    }
+
+    pub fn open_cursor(
+        &mut self,
+        connection: ConnectionId,
+        spec: ViewSpec,
+        tenant: &Arc<str>,
+        role: CursorRole,
+        start: CursorStart,
+    ) -> CursorId {
+        let view = self.views.get_or_create_view(spec, tenant);
+        let (cursors, mut context) = self.split_cursors();
+        cursors.open_cursor(&mut context, connection, view, role, start)
+    }
+
+    pub fn close_cursor(&mut self, id: CursorId) -> CursorStart {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.close_cursor(&mut context, id)
+    }
+
+    pub fn close_replaced_guard(&mut self, old_guard: CursorId, new_guard: Option<CursorId>) {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.close_replaced_guard(&mut context, old_guard, new_guard);
+    }
+
+    pub fn suspend_cursor(&mut self, id: CursorId) {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.suspend_cursor(&mut context, id);
+    }
+
+    pub fn resume_cursor(&mut self, id: CursorId) {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.resume_cursor(&mut context, id);
+    }
+
+    pub fn retry_failed_cursor(&mut self, id: CursorId, minimum_version: Version) {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.retry_failed_cursor(&mut context, id, minimum_version);
+    }
+
+    pub fn refetch_rewound_cursor(&mut self, id: CursorId, accepts_difference: bool) {
+        let (cursors, mut context) = self.split_cursors();
+        cursors.refetch_rewound_cursor(&mut context, id, accepts_difference);
+    }
+
+    pub fn consume_changes(&mut self, id: CursorId, through: Version) {
+        self.cursors.consume_changes(&mut self.views, &self.links, id, through);
+    }
+
+    pub fn get_cursor_status(&self, id: CursorId) -> CursorStatus {
+        self.cursors[id].get_status(&self.views, &self.links)
+    }
+
+    pub fn read_changes(
+        &self,
+        id: CursorId,
+        through: Version,
+    ) -> (Option<FetchKind>, impl Iterator<Item = &ResultChange> + Clone) {
+        self.cursors[id].read_changes(&self.views, through)
+    }
+
+    pub fn get_oldest_commit_time_us(&self, id: CursorId, through: Version) -> Option<u64> {
+        self.cursors[id].get_oldest_commit_time_us(&self.views, through)
+    }
+
+    pub fn is_result_discarded(&self, id: CursorId) -> bool {
+        is_result_discarded(&self.cursors[id], &self.views, &self.log)
+    }
+
+    pub fn get_view_spec(&self, id: CursorId) -> &ViewSpec {
+        self.views[self.cursors[id].get_view()].get_spec()
+    }
+
+    pub fn get_client_handle(&self, id: CursorId) -> Option<Handle> {
+        self.cursors[id].get_client_handle()
+    }
+
+    pub fn get_failure(&self, id: CursorId) -> Option<&Failure> {
+        self.cursors[id].get_failure()
+    }
+
+    pub fn is_cursor_idle(&self, id: CursorId) -> bool {
+        self.cursors[id].is_idle()
+    }
+
+    pub fn has_unconsumed_answer(&self, id: CursorId) -> bool {
+        self.cursors[id].has_unconsumed_answer()
+    }
+
+    pub fn raise_above_gaps(&self, cursors: impl Iterator<Item = CursorId> + Clone, version: Version) -> Version {
+        self.views.raise_above_gaps(cursors.map(|id| self.cursors[id].get_view()), version)
+    }
+
+    pub fn lower_below_gaps(&self, cursors: impl Iterator<Item = CursorId> + Clone, version: Version) -> Version {
+        self.views.lower_below_gaps(cursors.map(|id| self.cursors[id].get_view()), version)
+    }
+
+    pub fn prefetch_cursors(&self, ids: &[CursorId]) {
+        prefetch_cursors(&self.cursors, &self.views, ids);
+    }
 }

@@ -7,14 +7,12 @@ use std::collections::VecDeque;
 
 use livejoin_progress::Version;
 
-use super::{CursorId, Engines};
-
 /// Beyond this many gaps of one view, the oldest two count as one.
 const GAP_COUNT_MAX: usize = 1024;
 
 /// The view has no result above `previous` and below `version`.
 #[derive(Clone, Copy)]
-pub(super) struct Gap {
+pub struct Gap {
     pub previous: Version,
     pub version: Version,
 }
@@ -34,34 +32,8 @@ impl Gaps {
         self.0.push_back(gap);
     }
 
-    fn find_gap(&self, version: Version) -> Option<Gap> {
+    pub fn find_gap(&self, version: Version) -> Option<Gap> {
         let index = self.0.partition_point(|gap| gap.version <= version);
         self.0.get(index).copied().filter(|gap| gap.previous < version)
-    }
-}
-
-impl Engines {
-    /// Returns the lowest version at or above `version` that is in no gap of `cursors`.
-    pub fn raise_above_gaps(&self, cursors: impl Iterator<Item = CursorId> + Clone, mut version: Version) -> Version {
-        while let Some(gap) = self.find_gap(cursors.clone(), version) {
-            version = gap.version;
-        }
-        version
-    }
-
-    /// Returns the highest version at or below `version` that is in no gap of `cursors`.
-    pub fn lower_below_gaps(&self, cursors: impl Iterator<Item = CursorId> + Clone, mut version: Version) -> Version {
-        while let Some(gap) = self.find_gap(cursors.clone(), version) {
-            version = gap.previous;
-        }
-        version
-    }
-
-    #[inline]
-    fn find_gap(&self, mut cursors: impl Iterator<Item = CursorId>, version: Version) -> Option<Gap> {
-        if version >= self.highest_gap_end {
-            return None;
-        }
-        cursors.find_map(|id| self.views[self.cursors[id].view].opening.as_ref()?.gaps.as_ref()?.find_gap(version))
     }
 }

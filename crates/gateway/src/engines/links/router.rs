@@ -23,7 +23,7 @@ const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Health {
+pub enum Health {
     /// Also an engine that has not been tried.
     Healthy,
     Recovering,
@@ -46,7 +46,7 @@ struct RouteKey {
 }
 
 #[derive(Default)]
-pub(super) struct Router {
+pub struct Router {
     placement: Placement,
     /// When to forget each engine that has left the member list.
     departures: BTreeMap<Address, Instant>,
@@ -75,6 +75,10 @@ impl Router {
 
     pub fn get_health(&self, address: &Address) -> Health {
         self.failures.get(address).map_or(Health::Healthy, |&(health, _)| health)
+    }
+
+    pub fn is_draining(&self, address: &Address) -> bool {
+        self.get_members().iter().any(|member| member.state == MemberState::Draining && member.address == *address)
     }
 
     pub fn has_down_engine(&self) -> bool {

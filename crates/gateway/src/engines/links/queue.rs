@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
-use super::ViewKey;
+use crate::engines::ViewKey;
 
 /// Exceeds the subscriptions of a typical connection, which is answered only once all of them are.
 const TENANT_FETCH_COUNT_MAX: usize = 32;
@@ -23,7 +23,7 @@ const TENANT_FETCH_COUNT_MAX: usize = 32;
 /// future version cannot block the others.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
-pub(super) struct QueuedFetch {
+pub struct QueuedFetch {
     pub view: ViewKey,
     pub tenant: Arc<str>,
     /// `None` for a first result.
@@ -80,7 +80,7 @@ struct TenantFetches {
 
 /// Needs no bound of its own, because it holds at most one entry per cursor.
 #[derive(Default)]
-pub(super) struct FetchQueue {
+pub struct FetchQueue {
     /// The waiting and the admitted fetches, by request id.
     fetches: FxHashMap<u64, QueuedFetch>,
     /// Randomly seeded, because clients may choose their subject. Never iterated.

@@ -10,7 +10,7 @@ use livejoin_protocol::view::ViewId;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(super) struct ChunkBuffers(FxHashMap<ViewId, ChunkBuffer>);
+pub struct ChunkBuffers(FxHashMap<ViewId, ChunkBuffer>);
 
 struct ChunkBuffer {
     /// The size of the whole body.
@@ -19,7 +19,7 @@ struct ChunkBuffer {
     started_at: Instant,
 }
 
-pub(super) struct TransferProgress {
+pub struct TransferProgress {
     /// When the first chunk arrived.
     pub started_at: Instant,
     pub received_bytes: usize,
@@ -27,7 +27,7 @@ pub(super) struct TransferProgress {
 }
 
 /// The chunks of a body have a gap or a duplicate.
-pub(super) struct BrokenBodyError;
+pub struct BrokenBodyError;
 
 impl ChunkBuffers {
     pub fn append_chunk(

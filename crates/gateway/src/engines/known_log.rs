@@ -1,0 +1,38 @@
+//! What the gateway has adopted from the engines' contexts.
+
+use std::sync::Arc;
+
+use livejoin_progress::{TimelineHistory, Version};
+use rustc_hash::FxHashMap;
+
+use crate::catalog::PreparedQuery;
+
+pub struct KnownLog {
+    /// The version of the newest context. No fetch is answered below it.
+    pub context_version: Version,
+    /// From this version on, the log has no fork or gap, and every deploy has been adopted. No result is sent below it.
+    pub known_history_start: Version,
+    pub queries_by_fingerprint: FxHashMap<u64, Arc<PreparedQuery>>,
+    pub(super) timelines: TimelineHistory,
+}
+
+impl KnownLog {
+    pub(super) fn new() -> Self {
+        Self {
+            context_version: Version::INITIAL,
+            known_history_start: Version::INITIAL,
+            queries_by_fingerprint: FxHashMap::default(),
+            timelines: TimelineHistory::default(),
+        }
+    }
+
+    /// Returns whether the log's history lacks `version`. That includes a timeline that a restore has lost: an engine
+    /// that never read it passes its versions without their changes.
+    pub fn is_discarded(&self, version: Version) -> bool {
+        self.timelines.is_discarded(version) || self.timelines.is_timeline_lost(version.timeline)
+    }
+
+    pub(super) fn get_newest_fork(&self) -> Option<Version> {
+        self.timelines.get_forks().last().copied()
+    }
+}

@@ -1,0 +1,329 @@
+//! The views: one per query and parameter values, with its opening, its fetches and its deltas. A cursor is only an id here.
+
+mod deltas;
+mod fetches;
+mod gaps;
+mod opening;
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Instant;
+
+use livejoin_cluster::Environment;
+use livejoin_progress::Version;
+use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResultChange, ViewId, ViewRequest};
+use slotmap::SlotMap;
+
+pub use self::deltas::Delta;
+use self::deltas::DeltaBuffer;
+pub use self::fetches::FetchRequest;
+use self::fetches::{PendingFetch, ViewFetches};
+pub use self::gaps::Gap;
+use self::opening::Opening;
+pub use self::opening::{Answer, Head};
+use super::links::{LinkSet, QueuedFetch};
+use super::{CursorId, LinkKey, ViewKey};
+use crate::account::Account;
+use crate::catalog::ViewSpec;
+
+pub struct View {
+    spec: ViewSpec,
+    /// That of the subscription that created the view.
+    tenant: Arc<str>,
+    /// The opening that answers `fetches` and supplies `deltas`.
+    opening: Option<Opening>,
+    deltas: DeltaBuffer,
+    cursors: Vec<CursorId>,
+    fetches: ViewFetches,
+    /// The time of its latest move, if that was from a link that lagged while it delivered bytes.
+    left_congested_link_at: Option<Instant>,
+}
+
+impl View {
+    pub fn get_spec(&self) -> &ViewSpec {
+        &self.spec
+    }
+
+    pub fn get_opening(&self) -> Option<&Opening> {
+        self.opening.as_ref()
+    }
+
+    pub fn get_link(&self) -> Option<LinkKey> {
+        self.opening.as_ref().map(Opening::get_link)
+    }
+
+    pub fn get_head(&self) -> Option<Head> {
+        self.opening.as_ref()?.get_head()
+    }
+
+    /// Returns the version through which every delta has arrived, or `None` without an answered opening.
+    pub fn get_frontier(&self, links: &LinkSet) -> Option<Version> {
+        self.opening.as_ref()?.get_frontier(links, &self.spec)
+    }
+
+    pub fn get_deltas(&self) -> &DeltaBuffer {
+        &self.deltas
+    }
+
+    pub fn get_cursors(&self) -> &[CursorId] {
+        &self.cursors
+    }
+
+    pub fn get_congested_move_time(&self) -> Option<Instant> {
+        self.left_congested_link_at
+    }
+
+    pub fn create_fetch(
+        &self,
+        request_id: u64,
+        id: ViewId,
+        minimum_version: Version,
+        resume: Option<(Handle, Version)>,
+    ) -> Fetch {
+        Fetch {
+            request_id,
+            view: id,
+            query_fingerprint: self.spec.query_fingerprint,
+            parameters: self.spec.parameters.clone(),
+            minimum_version,
+            resume,
+            tenant: self.tenant.as_ref().to_owned(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ViewTable {
+    views: SlotMap<ViewKey, View>,
+    /// Randomly seeded, because clients choose the parameters. Never iterated.
+    keys_by_spec: HashMap<ViewSpec, ViewKey>,
+    /// Views without an opening that may need one.
+    unrouted_views: BTreeSet<ViewKey>,
+    /// The source of view ids and request ids.
+    last_id: u64,
+    /// The bytes of all deltas.
+    buffered_bytes: usize,
+    /// Counts the bytes of all cached results.
+    cache_account: Arc<Account>,
+    /// No view has a gap at or above this version.
+    highest_gap_end: Option<Version>,
+}
+
+impl Index<ViewKey> for ViewTable {
+    type Output = View;
+
+    fn index(&self, key: ViewKey) -> &View {
+        &self.views[key]
+    }
+}
+
+impl ViewTable {
+    pub fn get_count(&self) -> usize {
+        self.views.len()
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    pub fn find_view(&self, key: ViewKey) -> Option<&View> {
+        self.views.get(key)
+    }
+
+    pub fn list_keys(&self) -> Vec<ViewKey> {
+        self.views.keys().collect()
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// `add_cursor` must follow.
+    pub fn get_or_create_view(&mut self, spec: ViewSpec, tenant: &Arc<str>) -> ViewKey {
+        *self.keys_by_spec.entry(spec).or_insert_with_key(|spec| {
+            self.views.insert(View {
+                spec: spec.clone(),
+                tenant: tenant.clone(),
+                opening: None,
+                deltas: DeltaBuffer::default(),
+                cursors: Vec::with_capacity(1),
+                fetches: ViewFetches::default(),
+                left_congested_link_at: None,
+            })
+        })
+    }
+
+    pub fn add_cursor(&mut self, key: ViewKey, cursor: CursorId) {
+        self.views[key].cursors.push(cursor);
+    }
+
+    /// Removes the detached cursor at `index`, and the view with its last one. Returns the cursor that takes the index.
+    pub fn remove_cursor(&mut self, links: &mut LinkSet, key: ViewKey, index: usize) -> Option<CursorId> {
+        let cursors = &mut self.views[key].cursors;
+        cursors.swap_remove(index);
+        if !cursors.is_empty() {
+            return cursors.get(index).copied();
+        }
+        self.close_view(links, key);
+        self.unrouted_views.remove(&key);
+        let view = self.views.remove(key).expect("a cursor's view exists");
+        self.keys_by_spec.remove(&view.spec);
+        None
+    }
+
+    /// Returns a view that needs an opening. One that gets none is returned again only after `request_route`.
+    pub fn pop_unrouted_view(&mut self) -> Option<ViewKey> {
+        let mut keys = std::iter::from_fn(|| self.unrouted_views.pop_first());
+        keys.find(|key| !self.views[*key].fetches.is_empty() && !self.views[*key].spec.is_waiting)
+    }
+
+    pub fn request_route(&mut self, key: ViewKey) {
+        self.unrouted_views.insert(key);
+    }
+
+    /// Returns whether the view was waiting for a route.
+    pub fn take_route_request(&mut self, key: ViewKey) -> bool {
+        self.unrouted_views.remove(&key)
+    }
+
+    pub fn open_view(&mut self, links: &mut LinkSet, key: ViewKey, link: LinkKey) {
+        let opening = Opening::open_on_link(links, link, ViewId(self.allocate_id()), key);
+        assert!(self.views[key].opening.replace(opening).is_none(), "{key:?} is already open");
+        self.queue_fetches(links, key);
+    }
+
+    /// Closes the opening of a view that has no attached cursors and no fetches on its link.
+    pub fn close_view(&mut self, links: &mut LinkSet, key: ViewKey) {
+        if let Some(opening) = self.views[key].opening.take() {
+            opening.close_on_link(links);
+        }
+    }
+
+    pub fn get_opening_mut(&mut self, key: ViewKey) -> &mut Opening {
+        self.views[key].opening.as_mut().expect("a link lists only open views")
+    }
+
+    pub fn set_congested_move_time(&mut self, key: ViewKey, time: Option<Instant>) {
+        self.views[key].left_congested_link_at = time;
+    }
+
+    /// Requests a fetch for `cursor`, or adds it to an equivalent one. Returns the request id.
+    pub fn join_fetch(&mut self, links: &mut LinkSet, key: ViewKey, cursor: CursorId, request: FetchRequest) -> u64 {
+        let new_request_id = self.allocate_id();
+        let request_id = self.views[key].fetches.add_cursor(cursor, request, new_request_id);
+        if request_id == new_request_id {
+            self.queue_fetches(links, key);
+        }
+        request_id
+    }
+
+    /// Adds the unrouted fetches of a view to the queue of its link, or requests a link.
+    fn queue_fetches(&mut self, links: &mut LinkSet, key: ViewKey) {
+        let view = &mut self.views[key];
+        let Some(link) = view.get_link() else { return self.request_route(key) };
+        view.fetches.become_queued(|fetch| {
+            let FetchRequest { resume, connection_version, .. } = fetch.request;
+            let queued_fetch =
+                QueuedFetch { view: key, tenant: view.tenant.clone(), connection_version, is_resume: resume.is_some() };
+            links[link].fetches.push_fetch(fetch.request_id, queued_fetch);
+        });
+    }
+
+    /// Removes `cursor` from its fetch. Removes and returns a fetch that has no other cursor.
+    pub fn leave_fetch(
+        &mut self,
+        links: &mut LinkSet,
+        key: ViewKey,
+        cursor: CursorId,
+        request_id: u64,
+    ) -> Option<PendingFetch> {
+        self.views[key].fetches.remove_cursor(cursor, request_id).then(|| self.remove_fetch(links, key, request_id))?
+    }
+
+    pub fn remove_fetch(&mut self, links: &mut LinkSet, key: ViewKey, request_id: u64) -> Option<PendingFetch> {
+        let view = &mut self.views[key];
+        let fetch = view.fetches.remove_fetch(request_id)?;
+        if let Some(link) = view.get_link() {
+            links[link].fetches.remove_fetch(request_id);
+        }
+        Some(fetch)
+    }
+
+    /// Sends queued fetches until each link has `in_flight_count_max` in flight. Returns how many it has sent.
+    pub fn send_fetches(
+        &mut self,
+        environment: &mut dyn Environment,
+        links: &mut LinkSet,
+        in_flight_count_max: usize,
+    ) -> usize {
+        let mut sent_count = 0;
+        for link in links.iter_links_mut().filter(|link| link.has_context()) {
+            let mut fetches = Vec::new();
+            while link.fetches.get_sent_count() < in_flight_count_max
+                && let Some((request_id, key)) = link.fetches.send_fetch(environment.get_time())
+            {
+                let view = &mut self.views[key];
+                let request = view.fetches.become_sent(request_id);
+                link.frontier.request_log_advance(request.advance_above);
+                let id = view.opening.as_ref().expect("a queued fetch's view has a link").get_id();
+                fetches.push(view.create_fetch(request_id, id, request.minimum_version, request.resume));
+            }
+            if !fetches.is_empty() {
+                sent_count += fetches.len();
+                environment.send_message(link.get_id(), ViewRequest::Fetch(fetches).into());
+            }
+        }
+        sent_count
+    }
+
+    /// Keeps the whole result `change` of a live view, unless all cached results would then exceed `bytes_max`.
+    pub fn cache_result(&mut self, key: ViewKey, change: &ResultChange, bytes_max: usize) {
+        if self.cache_account.get_held_bytes() + change.body.get_size_bytes() <= bytes_max {
+            let mut change = change.clone();
+            change.body.wrap_buffer(|bytes| self.cache_account.charge_bytes(bytes));
+            self.get_opening_mut(key).set_cached_result(Answer { kind: FetchKind::Initial, change, _charge: None });
+        }
+    }
+
+    pub fn push_delta(&mut self, key: ViewKey, delta: Delta) {
+        self.buffered_bytes += delta.get_size_bytes();
+        self.views[key].deltas.push_delta(delta);
+    }
+
+    /// Records that `cursor` no longer needs the deltas in `(after, through]`.
+    pub fn release_deltas(&mut self, key: ViewKey, cursor: CursorId, after: Version, through: Version) {
+        self.buffered_bytes -= self.views[key].deltas.release_deltas(cursor, after, through);
+    }
+
+    pub fn add_gap(&mut self, key: ViewKey, gap: Gap, lowest_cursor_version: Version) {
+        self.get_opening_mut(key).add_gap(gap, lowest_cursor_version);
+        self.highest_gap_end = self.highest_gap_end.max(Some(gap.version));
+    }
+
+    /// Returns the lowest version at or above `version` that is in no gap of the views `keys`.
+    pub fn raise_above_gaps(&self, keys: impl Iterator<Item = ViewKey> + Clone, mut version: Version) -> Version {
+        while let Some(gap) = self.find_gap(keys.clone(), version) {
+            version = gap.version;
+        }
+        version
+    }
+
+    /// Returns the highest version at or below `version` that is in no gap of the views `keys`.
+    pub fn lower_below_gaps(&self, keys: impl Iterator<Item = ViewKey> + Clone, mut version: Version) -> Version {
+        while let Some(gap) = self.find_gap(keys.clone(), version) {
+            version = gap.previous;
+        }
+        version
+    }
+
+    /// Returns a gap of any of `keys` that contains `version`. Usually that reads no key.
+    #[inline]
+    fn find_gap(&self, mut keys: impl Iterator<Item = ViewKey>, version: Version) -> Option<Gap> {
+        if Some(version) >= self.highest_gap_end {
+            return None;
+        }
+        keys.find_map(|key| self.views[key].opening.as_ref()?.find_gap(version))
+    }
+}
