@@ -187,3 +187,19 @@ fn report_the_nodes_of_another_log() {
     assert_eq!(find_problem(1), None);
     assert_eq!(find_problem(2).unwrap(), "On another log than most log servers (check --log-servers): engine-1");
 }
+
+#[test]
+fn find_an_upgrade_target_only_if_every_member_and_log_server_supports_it() {
+    let report = |max: u8| json!({"protocol_range": {"min": 12, "max": max}, "status": {"server_index": 0}});
+    let mut driver = Driver::new();
+    driver.add_round([("log-0", report(12))]);
+    for (reports, expected) in [
+        (vec![("log-0", report(13)), ("engine-0", report(12))], Err("do not support protocol 13 yet: engine-0")),
+        (vec![("log-0", report(13)), ("engine-0", Value::Null)], Err("have not reported their release: engine-0")),
+        (vec![("engine-0", report(13))], Err("have not reported their release: log server index 0 at log:7000")),
+        (vec![("log-0", report(13))], Ok(13)),
+    ] {
+        let expected = expected.map_err(|text| format!("these nodes {text}"));
+        assert_eq!(driver.add_round(reports).unwrap().find_upgrade_target(), expected);
+    }
+}

@@ -156,9 +156,11 @@ impl Query {
         let mut columns = Vec::new();
         for (table_id, indexes) in self.list_used_columns() {
             let table = schema.get_table(table_id).expect("the plan was built from this schema");
-            let used_columns = indexes.into_iter().map(|index| &table.columns[index]);
-            columns
-                .extend(used_columns.map(|it| (table_id, &it.data_type, it.is_nullable, table.has_unreadable_values)));
+            let used_columns = indexes.into_iter().map(|index| (index, &table.columns[index]));
+            columns.extend(
+                used_columns
+                    .map(|(index, it)| (table_id, index, &it.data_type, it.is_nullable, table.has_unreadable_values)),
+            );
         }
         // An enum comes from a column, or from a cast that names it.
         let is_named = |name: &str| {

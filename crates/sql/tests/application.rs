@@ -124,6 +124,51 @@ fn change_the_fingerprint_with_a_deployed_constraint_and_not_with_a_migrated_one
 }
 
 #[test]
+fn derive_the_fingerprint_from_the_literals_and_the_referenced_columns() {
+    let compute_fingerprint = |schema: &str, sql: &str| {
+        compile_files(schema, &format!("-- name: main\n{sql}"), None).unwrap().list_queries()[0].fingerprint
+    };
+    let expressions =
+        ["'ä'", "'ö'", "'a\nb'", "'a\nc'", "$$a$$", "$$b$$", "E'\\n'", "E'\\t'", "1 + 2", "1 - 2", "1 - 3"];
+    let fingerprints = expressions.map(|it| compute_fingerprint(SCHEMA, &format!("SELECT {it} AS value")));
+    assert_eq!(std::collections::BTreeSet::from(fingerprints).len(), expressions.len());
+    let format_differently = |it| format!("select /* größe */\r\n\t{it}\r\nas VALUE;");
+    assert_eq!(expressions.map(|it| compute_fingerprint(SCHEMA, &format_differently(it))), fingerprints);
+
+    let changed_schema = SCHEMA.replace("body text", "body varchar");
+    for (sql, references_body) in [
+        ("SELECT id FROM (SELECT *, length(body) FROM issues) i", false),
+        ("SELECT id FROM (SELECT * FROM issues UNION ALL SELECT * FROM issues) i", false),
+        ("SELECT id FROM (SELECT * FROM issues UNION SELECT * FROM issues) i", true),
+        ("SELECT id FROM (SELECT * FROM issues ORDER BY body LIMIT 1) i", true),
+        ("SELECT count(body) FROM issues", true),
+        ("SELECT rank() OVER (ORDER BY body) FROM issues", true),
+        // The optimizer removes this join.
+        ("SELECT t.id FROM teams t LEFT JOIN issues i ON i.id = t.id AND i.body = ''", true),
+    ] {
+        assert_eq!(
+            compute_fingerprint(SCHEMA, sql) != compute_fingerprint(&changed_schema, sql),
+            references_body,
+            "{sql}"
+        );
+    }
+}
+
+#[test]
+fn keep_a_query_across_cluster_versions_unless_its_plan_changes() {
+    let original = compile_files(SCHEMA, QUERIES, None).unwrap();
+    let mut schema = livejoin_data::Schema::clone(original.get_schema());
+    schema.cluster_version += 1;
+    let upgraded = original.replace_schema(schema);
+    let redeployed = compile_files(SCHEMA, QUERIES, Some(&upgraded)).unwrap();
+    assert_eq!(redeployed.encode()[0], original.encode()[0] + 1);
+    let [old_query, mut new_query] = [&original, &upgraded].map(|it| it.get_query("issue").unwrap().clone());
+    assert!(new_query.fingerprint == old_query.fingerprint && new_query.has_same_plan(&old_query));
+    Arc::make_mut(&mut new_query).plan.root.has_at_most_one_row = false;
+    assert!(!new_query.has_same_plan(&old_query));
+}
+
+#[test]
 fn change_the_fingerprint_only_with_the_definition() {
     let original = compile_files(SCHEMA, QUERIES, None).unwrap();
     let fingerprint = original.get_query("issue").unwrap().fingerprint;
