@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{Collation, Schema, Table};
+use livejoin_data::{Collation, Schema, Table, unescape_reserved_keys};
 
 use crate::pages::PagedScan;
 use crate::plan::{
@@ -108,7 +108,10 @@ impl<'a> Explainer<'a> {
     fn format_parameters(&self) -> Vec<String> {
         let entries = self.query.parameters.iter().map(|parameter| {
             let source = parameter.claim.as_ref().map(|claim| format!(" (claim {claim})")).unwrap_or_default();
-            format!(":{} {}{source}", parameter.name, parameter.data_type)
+            let default = self.query.get_default(&parameter.name);
+            let default =
+                default.map(|json| format!(" default {}", unescape_reserved_keys(json.get()))).unwrap_or_default();
+            format!(":{} {}{source}{default}", parameter.name, parameter.data_type)
         });
         entries.collect()
     }

@@ -7,7 +7,9 @@
 mod annotation;
 mod application;
 mod binder;
+mod breaking_changes;
 mod collation_names;
+mod defaults;
 mod error;
 mod explain;
 mod fingerprint;
@@ -39,6 +41,7 @@ mod upstream_text;
 mod window;
 
 pub use application::{Application, DecodeError, FailoverIntent, RefusedQuery, UnknownQuery, WriterState};
+pub use breaking_changes::BreakingChanges;
 pub use error::CompileError;
 pub use join_keys::{JoinKey, KeyedJoin};
 pub use pages::PagedScan;

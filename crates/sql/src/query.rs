@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::binder::{BoundStatement, bind_statement};
 use crate::error::{Result, abbreviate_text, format_suggestion};
 use crate::fingerprint::{combine_fingerprints, compute_fingerprint, compute_signature_hash};
+use crate::guard::check_optional_claim;
 use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
 use crate::optimizer::build_plan;
 use crate::plan::{Plan, Scalar, Variable};
@@ -47,6 +48,8 @@ pub struct Query {
     pub plan_revision: u64,
     /// In the order of the encoded parameter row.
     pub parameters: Vec<Parameter>,
+    /// The JSON text of the default of each optional parameter or claim, by name.
+    pub(crate) defaults: BTreeMap<String, String>,
     /// The names are unique.
     pub columns: Vec<ResultColumn>,
     /// A query of the same application that must return a row. It has no guard of its own.
@@ -104,6 +107,7 @@ impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         text.error.clone().map_or(Ok(()), Err)?;
         let statement = bind_statement(schema, user_types, &text.tokens)?;
+        text.defaults.iter().try_for_each(|declaration| check_optional_claim(&statement, declaration))?;
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
         let BoundStatement { variables, block, columns, order, clock, .. } = statement;
@@ -126,6 +130,7 @@ impl Query {
             plan_revision: 0,
             parameters: plan.parameters.iter().map(build_parameter).collect(),
             columns: names.into_iter().zip(&plan.output).map(build_column).collect(),
+            defaults: BTreeMap::new(),
             guard: None,
             guard_array_indexes: Vec::new(),
             plan,
@@ -134,6 +139,7 @@ impl Query {
             cluster_version: schema.cluster_version,
             settings: schema.settings.clone(),
         };
+        text.defaults.iter().try_for_each(|declaration| query.add_default(declaration))?;
         query.plan_revision = query.compute_plan_revision(schema, text);
         Ok(query)
     }
@@ -209,16 +215,22 @@ impl Query {
         params: &JsonObject,
         claims: &JsonObject,
     ) -> Result<Vec<u8>, ParameterError> {
+        self.encode_values(self.parameters.iter(), params, claims)
+    }
+
+    pub(crate) fn encode_values<'a>(
+        &self,
+        parameters: impl Iterator<Item = &'a Parameter>,
+        params: &JsonObject,
+        claims: &JsonObject,
+    ) -> Result<Vec<u8>, ParameterError> {
         let (mut row, arena) = (Vec::new(), Bump::new());
-        for Parameter { name, data_type, claim } in &self.parameters {
-            let json = match claim {
-                Some(claim) => claims
-                    .get(claim)
-                    .ok_or_else(|| ParameterError::MissingClaim { query: self.name.clone(), claim: claim.clone() }),
-                None => params
-                    .get(name)
-                    .ok_or_else(|| ParameterError::Missing { name: name.clone(), data_type: data_type.clone() }),
-            }?;
+        for Parameter { name, data_type, claim } in parameters {
+            let json = claim.as_ref().map_or_else(|| params.get(name), |claim| claims.get(claim));
+            let json = json.map(Box::as_ref).or_else(|| self.get_default(name)).ok_or_else(|| match claim {
+                Some(claim) => ParameterError::MissingClaim { query: self.name.clone(), claim: claim.clone() },
+                None => ParameterError::Missing { name: name.clone(), data_type: data_type.clone() },
+            })?;
             let datum = self
                 .settings
                 .parse_parameter(data_type, |data_type| parse_json(json, data_type, &arena), &arena)

@@ -5,6 +5,7 @@ use std::ops::Range;
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
 use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_comment, parse_annotation, split_key};
+use crate::defaults::DefaultDeclaration;
 use crate::error::{Result, SqlError, bail};
 use crate::query::has_claim_prefix;
 use crate::tokens::{TokenNormalizer, tokenize_text};
@@ -21,6 +22,7 @@ pub(crate) struct QueryText {
     pub declared_guard_parameters: Vec<String>,
     /// Whether the query has `-- allow: public`.
     pub is_public: bool,
+    pub defaults: Vec<DefaultDeclaration>,
     /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
     pub tokens: Vec<TokenWithSpan>,
     /// The text of each of `tokens`, with words folded and quoted.
@@ -106,6 +108,10 @@ fn apply_annotation(
     following_tokens: &[TokenWithSpan],
 ) -> Result<bool> {
     let normalized_comment = normalize_comment(comment);
+    if let Some(query) = find_query_of_default(queries, &normalized_comment) {
+        query.add_default(comment, location);
+        return Ok(true);
+    }
     let annotation = parse_annotation(&normalized_comment, location);
     // With full-width characters, `name` may also start a description. It names a query only if nothing else does.
     if split_key(&normalized_comment).is_some_and(|(key, _)| key == "name")
@@ -127,6 +133,7 @@ fn apply_annotation(
                 guard,
                 declared_guard_parameters,
                 is_public,
+                defaults: Vec::new(),
                 tokens,
                 normalized_tokens,
                 error,
@@ -149,7 +156,18 @@ fn apply_annotation(
     Ok(true)
 }
 
-/// Sets the error of each query that one of `comments` may be meant to guard.
+/// Returns the text after `-- default:` in a normalized comment.
+fn strip_default_key(comment: &str) -> Option<&str> {
+    split_key(comment).filter(|(key, _)| key == "default").map(|(_, value)| value.trim())
+}
+
+/// Returns the query whose header has `comment`, if that starts like a default. `-- default: newest first` is prose.
+fn find_query_of_default<'a>(queries: &'a mut [QueryText], comment: &str) -> Option<&'a mut QueryText> {
+    let is_default = strip_default_key(comment)?.starts_with(':');
+    queries.last_mut().filter(|query| is_default && query.tokens.is_empty())
+}
+
+/// Sets the error of each query that one of `comments` may be meant to guard, or to give a default.
 fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment>) {
     let used_guards = queries.iter().flat_map(|query| &query.guard).map(|(name, _)| name);
     let possible_guards = queries.iter().filter(|query| query.resembles_guard()).map(|query| &query.name);
@@ -176,12 +194,38 @@ fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment
             Some(SqlError::new(location, message))
         });
         for query in adjacent_queries.iter_mut().filter(|query| query.error.is_none()) {
-            query.error.clone_from(&error);
+            query.error = error.clone().or_else(|| query.find_malformed_default(&text, location));
         }
     }
 }
 
 impl QueryText {
+    /// `comment` is not normalized, since that would change a string literal.
+    fn add_default(&mut self, comment: &str, location: Location) {
+        let (_, assignment) = comment.split_once([':', '\u{ff1a}']).expect("the comment has a key");
+        match DefaultDeclaration::parse(assignment, location) {
+            Ok(declaration) => self.defaults.push(declaration),
+            Err(error) => _ = self.error.get_or_insert(error),
+        }
+    }
+
+    /// Returns an error if `comment`, which is not an annotation, assigns a default to a required parameter of this query.
+    fn find_malformed_default(&self, comment: &str, location: Location) -> Option<SqlError> {
+        let (start, _) = comment.split_once('=')?;
+        let words = Vec::from_iter(start.split([':', ' ', '\t']).filter(|word| !word.is_empty()));
+        let [key, name] = words[..] else { return None };
+        let placeholder = Token::Placeholder(format!(":{name}"));
+        let is_intended = start.contains(':')
+            && strsim::osa_distance(&key.to_lowercase(), "default") <= 1
+            && self.tokens.iter().any(|token| token.token == placeholder)
+            && self.defaults.iter().all(|declaration| declaration.name != name);
+        let message = format!(
+            "this comment resembles a default but is not one; write the line \"-- default: :{name} = value\" between \
+             the line \"-- name: NAME\" and its statement, or reword the comment"
+        );
+        is_intended.then(|| SqlError::new(location, message))
+    }
+
     /// Returns whether the statement has a parameter or claim, and starts like `SELECT 1`, `SELECT true` or `SELECT FROM`.
     fn resembles_guard(&self) -> bool {
         let selects_constant = self.tokens.get(1).is_some_and(|token| match &token.token {

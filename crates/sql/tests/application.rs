@@ -531,3 +531,108 @@ fn keep_type_modifiers_through_subscripts_and_array_subqueries() {
     let types = application.get_query("q").unwrap().columns.iter().map(|column| column.data_type.to_string());
     assert_eq!(Vec::from_iter(types), ["character varying(5)", "character varying(5)[]"]);
 }
+
+#[test]
+fn bind_an_omitted_parameter_as_its_default() {
+    for (type_name, literal, value) in [
+        ("integer", "-5", json!(-5)),
+        ("numeric", ".50", json!("0.50")),
+        ("boolean", "True\r", json!(true)),
+        ("text", "'it''s \u{ff1a} = -- x'", json!("it's \u{ff1a} = -- x")),
+        ("integer[]", "'{1,2}'", json!([1, 2])),
+        ("jsonb", r#"'{"a": 1}'"#, json!({"a": 1})),
+        ("date", "null", json!(null)),
+    ] {
+        let queries = format!("-- name: echo\n-- default: :value = {literal}\nSELECT :value::{type_name} AS value");
+        let application = Application::decode(&compile_files(SCHEMA, &queries, None).unwrap().encode()).unwrap();
+        let query = application.get_query("echo").unwrap();
+        let bind_params = |params| query.bind_parameters(&convert_object(params), &JsonObject::new()).unwrap();
+        assert_eq!(bind_params(json!({})), bind_params(json!({"value": value})), "{literal}");
+        assert_eq!(bind_params(json!({"value": null})), encode_row([Datum::Null]), "{literal}");
+    }
+}
+
+#[test]
+fn bind_a_guard_with_the_default_of_its_query() {
+    for guard_default in ["", "-- default: :id = 8"] {
+        let queries = format!(
+            "-- name: titles\n-- allow: is_team\n-- default: :id = 7\nSELECT title FROM issues WHERE team_id = :id;
+            -- name: is_team\n{guard_default}\nSELECT 1 FROM teams WHERE id = :id"
+        );
+        let application = compile_files(SCHEMA, &queries, None).unwrap();
+        let (query, empty_object) = (application.get_query("titles").unwrap(), JsonObject::new());
+        let expected_row = encode_row([Datum::Integer(7)]);
+        assert_eq!(query.bind_parameters(&empty_object, &empty_object).unwrap(), expected_row);
+        assert_eq!(query.bind_guard_parameters(&empty_object, &empty_object).unwrap(), [expected_row]);
+        assert!(query.explain(application.get_schema()).contains(":id integer default 7"));
+    }
+}
+
+#[test]
+fn refuse_an_invalid_default() {
+    let annotations = [
+        "-- default: :id = 'x'",
+        "-- default: :id = 1 + 1",
+        "-- default: :id = 1 -- allow: is_team",
+        "-- default: :idd = 1",
+        "-- default: id = 1",
+        "-- defaults: :id = 1",
+        "SELECT 1;\n-- default: :id = 1\n-- name: next",
+        "-- default: :id = 1\n-- default: :id = 2",
+        "-- default: :jwt_team = 1",
+        "-- default: :jwt_team = NULL\n-- allow: is_team",
+        "-- default: newest first",
+    ];
+    let messages = annotations.map(|annotation| {
+        let queries = format!(
+            "-- name: issue\n{annotation}\nSELECT title FROM issues WHERE id = :id AND team_id = :jwt_team;
+            -- name: is_team\nSELECT 1 FROM teams WHERE id = :jwt_team"
+        );
+        compile_files(SCHEMA, &queries, None).map_or_else(|error| error.message, |_| "accepted".to_owned()) + "\n"
+    });
+    expect![[r#"
+        invalid default in query "issue": parameter "id": invalid input syntax for type bigint: "x"
+        expected "-- default: :name = value" with one number, string in single quotes, TRUE, FALSE or NULL, found ":id = 1 + 1"
+        expected "-- default: :name = value" with one number, string in single quotes, TRUE, FALSE or NULL, found ":id = 1 -- allow: is_team"
+        query "issue" has no parameter "idd"; did you mean "id"?
+        this comment resembles a default but is not one; write the line "-- default: :id = value" between the line "-- name: NAME" and its statement, or reword the comment
+        this comment resembles a default but is not one; write the line "-- default: :id = value" between the line "-- name: NAME" and its statement, or reword the comment
+        this comment resembles a default but is not one; write the line "-- default: :id = value" between the line "-- name: NAME" and its statement, or reword the comment
+        parameter "id" already has a default
+        the default of claim ":jwt_team" can only be NULL
+        claim ":jwt_team" has a default here, but guard query "is_team" requires it; declare the default in both queries or in neither
+        accepted
+    "#]].assert_eq(&messages.concat());
+}
+
+#[test]
+fn name_each_change_that_ends_subscriptions() {
+    let guarded = "-- allow: guard\nSELECT 1;\n-- name: guard\nSELECT 1 FROM teams WHERE id = :jwt_team";
+    let optional = "-- default: :a = 1\nSELECT :a::integer";
+    for (previous, next, expected_change) in [
+        ("SELECT 1", optional, None),
+        (optional, "-- default: :a = 2\nSELECT :a::bigint AS renamed", None),
+        ("SELECT :jwt_a::text", "SELECT 1", None),
+        ("SELECT 1", "-- default: :jwt_a = NULL\nSELECT :jwt_a::text", None),
+        ("SELECT :a::uuid[]", "SELECT :a::text[]", None),
+        ("SELECT :a::two_states", "SELECT :a::three_states", None),
+        ("SELECT :a::three_states", "SELECT :a::two_states", Some("from three_states to two_states")),
+        ("SELECT 1", "SELECT :a::integer", Some("has the new parameter \"a\" without \"-- default:\"")),
+        ("SELECT 1", guarded, Some("has the new claim \"team\" without \"-- default:\"")),
+        (guarded, "SELECT 1", Some("query \"guard\" is removed")),
+        (optional, "SELECT 1", Some("no longer has parameter \"a\"")),
+        (optional, "SELECT :a::integer", Some("no longer has a default for parameter \"a\"")),
+        ("SELECT :a::bigint", "SELECT :a::integer", Some("the type of parameter \"a\" from bigint to integer")),
+        ("SELECT :jwt_a::integer", "SELECT :jwt_a::text", Some("the type of claim \"a\" from integer to text")),
+    ] {
+        let schema = format!(
+            "{SCHEMA} CREATE TYPE two_states AS ENUM ('a', 'b'); CREATE TYPE three_states AS ENUM ('a', 'b', 'c');
+            CREATE TABLE states (first two_states PRIMARY KEY, second three_states);"
+        );
+        let compile_query = |text| compile_files(&schema, &format!("-- name: example\n{text}"), None).unwrap();
+        let result = compile_query(next).check_compatibility(&compile_query(previous));
+        let message = result.err().map(|changes| changes.to_string()).unwrap_or_default();
+        assert_eq!(message.lines().skip(1).count(), expected_change.iter().count(), "{next}: {message}");
+        assert!(message.ends_with(expected_change.unwrap_or_default()), "{next}: {message}");
+    }
+}

@@ -411,3 +411,41 @@ fn bind_a_guard_for_each_combination_of_elements() {
     let expected = ParameterError::TooManyElements { name: "second".to_owned(), element_count: 272 };
     assert_eq!(bind_array_guard("", (0..16).collect(), (0..17).collect()), Err(expected));
 }
+
+#[test]
+fn refuse_an_optional_claim_whose_absence_can_widen_access() {
+    let compile_statement = |statement: &str| {
+        let statement = statement.replace("$members", MEMBERS);
+        compile_guarded(&format!("-- default: :jwt_sub = NULL\n{statement};\n-- name: next"), "SELECT 1 $members")
+    };
+    for statement in [
+        "SELECT 1 WHERE NOT EXISTS (SELECT $members)",
+        "SELECT 1 WHERE (SELECT count(*) $members) = 0",
+        "SELECT 1 $members HAVING count(*) < 1",
+        "SELECT 1 FROM members WHERE user_id NOT IN (SELECT user_id $members)",
+        "SELECT 1 FROM members WHERE (user_id = :jwt_sub) IS NOT TRUE",
+        "SELECT 1 FROM members WHERE coalesce(user_id = :jwt_sub, true)",
+        "SELECT 1 FROM members WHERE user_id LIKE concat(:jwt_sub::text, '%')",
+        "SELECT 1 FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub WHERE b.user_id IS NULL",
+        "SELECT CASE WHEN :jwt_sub = 'guest' THEN NULL ELSE user_id END AS value FROM members",
+        "SELECT coalesce((SELECT 'hidden' $members), user_id) AS value FROM members",
+        "SELECT :jwt_sub::text IN (SELECT user_id FROM members) AS value WHERE NOT EXISTS (SELECT $members)",
+    ] {
+        let error = compile_statement(statement).expect_err(statement);
+        assert!(error.message.contains("a token without claim \":jwt_sub\" may read more"), "{statement}: {error}");
+    }
+    for statement in [
+        "SELECT 1 $members OR is_admin",
+        "SELECT count(*), max(user_id) $members",
+        "SELECT 1 FROM members WHERE user_id IN (:jwt_sub, 'public')",
+        "SELECT 1 FROM members WHERE is_admin OR EXISTS (SELECT $members)",
+        "SELECT 1 FROM members WHERE is_admin OR :jwt_sub::text IN (SELECT user_id FROM members)",
+        "SELECT user_id = :jwt_sub AS is_own, CASE WHEN user_id = :jwt_sub THEN is_admin END AS value FROM members",
+        "SELECT b.user_id IS NULL AS value FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $members) AND :jwt_sub IS NOT NULL",
+        "SELECT 1 $members OR :jwt_sub IS NULL",
+        "SELECT 1 FROM members WHERE user_id = coalesce(:jwt_sub, 'guest')",
+    ] {
+        compile_statement(statement).unwrap_or_else(|error| panic!("{statement}: {error}"));
+    }
+}

@@ -8,15 +8,20 @@
 //!    the client could read one at a time.
 //!
 //! `with :name` exempts a parameter from rules 2 and 3.
+//!
+//! An omitted parameter has the query's default in the guard too. A claim is optional only in a statement that declares so
+//! itself, and that passes [`optional_claims`].
 
 mod columns;
 mod elements;
 mod key_uses;
+mod optional_claims;
 mod rows;
 
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
+pub(crate) use self::optional_claims::check_optional_claim;
 use crate::error::{Result, bail, format_suggestion};
 use crate::query::{Parameter, Query};
 use crate::relation::Block;
@@ -53,7 +58,7 @@ pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> 
 pub(crate) fn apply_guard(
     mut guarded: Query,
     block: &Block,
-    guard: Query,
+    mut guard: Query,
     declared_names: &[String],
     location: Location,
 ) -> Result<Query> {
@@ -95,7 +100,26 @@ pub(crate) fn apply_guard(
             guarded.guard_array_indexes.push(guard_index);
         }
     }
+    share_defaults(&guarded, &mut guard, location)?;
     Ok(guarded.attach_guard(guard))
+}
+
+/// Gives the parameters that `guard` has in common with `guarded` the defaults of `guarded`.
+fn share_defaults(guarded: &Query, guard: &mut Query, location: Location) -> Result<()> {
+    for Parameter { name, claim, .. } in &guarded.parameters {
+        match guarded.get_default(name) {
+            _ if guard.parameters.iter().all(|parameter| parameter.name != *name) => {}
+            None => _ = guard.defaults.remove(name),
+            Some(_) if claim.is_some() && guard.get_default(name).is_none() => bail!(
+                location,
+                "claim \":{name}\" has a default here, but guard query \"{}\" requires it; declare the default in \
+                 both queries or in neither",
+                guard.name
+            ),
+            Some(json) => guard.set_default(name, json, location)?,
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether a JSON value that is valid for both types has the same value in both.

@@ -65,18 +65,25 @@ pub fn generate_module(application: &Application) -> anyhow::Result<String> {
     Ok(format!("{HEADER}{types}\nexport const queries = {{\n{entries}}} as const;\n"))
 }
 
-/// A property's name and its TypeScript type.
-type Field<'a> = (&'a str, String);
+/// A property of a TypeScript interface.
+struct Field<'a> {
+    name: &'a str,
+    type_text: String,
+    is_optional: bool,
+}
 
-/// Lists what a client must pass: the parameters of the query and its guard that are not claims.
+/// Lists what a client can pass: the parameters of the query and its guard that are not claims.
 fn list_parameter_fields<'a>(query: &'a Query, schema: &Schema) -> Vec<Field<'a>> {
     let mut fields: Vec<Field<'a>> = Vec::new();
     for query in [query].into_iter().chain(query.guard.as_deref()) {
         let facts = QueryFacts::infer(&query.plan, schema);
         for (parameter, &variable) in query.parameters.iter().zip(&query.plan.parameters) {
-            if parameter.claim.is_none() && fields.iter().all(|field| field.0 != parameter.name) {
-                let type_text = format_parameter_type(&parameter.data_type);
-                fields.push((&parameter.name, append_null(type_text, facts.is_tested_for_null(variable))));
+            if parameter.claim.is_none() && fields.iter().all(|field| field.name != parameter.name) {
+                let default = query.get_default(&parameter.name);
+                let is_nullable =
+                    facts.is_tested_for_null(variable) || default.is_some_and(|json| json.get() == "null");
+                let type_text = append_null(format_parameter_type(&parameter.data_type), is_nullable);
+                fields.push(Field { name: &parameter.name, type_text, is_optional: default.is_some() });
             }
         }
     }
@@ -88,7 +95,7 @@ fn list_row_fields<'a>(query: &'a Query, schema: &Schema) -> Vec<Field<'a>> {
     let columns = query.columns.iter().zip(&query.plan.output).map(|(column, &variable)| {
         let value = facts.get_value(variable);
         let type_text = if value.is_safe_integer { "number".to_owned() } else { format_value_type(&column.data_type) };
-        (column.name.as_str(), append_null(type_text, !value.is_not_null))
+        Field { name: &column.name, type_text: append_null(type_text, !value.is_not_null), is_optional: false }
     });
     columns.collect()
 }
@@ -130,9 +137,10 @@ fn format_type(name: &str, fields: &[Field<'_>]) -> String {
     if fields.is_empty() {
         return format!("\nexport type {name} = Record<string, never>;\n");
     }
-    let lines = fields.iter().map(|(name, type_text)| {
+    let lines = fields.iter().map(|Field { name, type_text, is_optional }| {
+        let key = format_key(name) + if *is_optional { "?" } else { "" };
         let is_json = type_text.split([' ', '(']).any(|word| word == JSON_TYPE);
-        format!("{}  readonly {}: {type_text};\n", if is_json { JSON_COMMENT } else { "" }, format_key(name))
+        format!("{}  readonly {key}: {type_text};\n", if is_json { JSON_COMMENT } else { "" })
     });
     format!("\nexport interface {name} {{\n{}}}\n", lines.collect::<String>())
 }

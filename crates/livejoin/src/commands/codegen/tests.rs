@@ -135,3 +135,17 @@ fn refuse_queries_with_the_same_type_name() {
     expect![[r#"queries "a_b" and "a__b" both map to the type ABRow; rename one"#]]
         .assert_eq(&module.unwrap_err().to_string());
 }
+
+#[test]
+fn make_a_parameter_with_a_default_optional() {
+    check_fields(
+        "-- default: :points = 3\n-- default: :score = NULL
+        SELECT points FROM issues WHERE points = :points AND score = :score AND points > :minimum",
+        expect![[r#"
+        points?: number;
+        score?: livejoin.Float | null;
+        minimum: number;
+        points: number;
+    "#]],
+    );
+}
