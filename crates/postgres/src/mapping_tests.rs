@@ -37,15 +37,15 @@ fn keep_no_rows_of_the_first_release_that_have_a_stored_generated_column() {
 }
 
 #[test]
-fn keep_no_generated_values_of_an_earlier_revision_format() {
+fn keep_no_rows_of_an_earlier_revision_format() {
     check_mapping("ALTER PUBLICATION test ADD TABLE items, prices", async |_, mapping| {
-        for (name, is_kept) in [("items", true), ("prices", false)] {
+        for name in ["items", "prices"] {
             let table = mapping.find_table(name).unwrap();
             let mut json = serde_json::to_value(TableRevision::new(table)).unwrap();
             let advance_revision = |json| serde_json::from_value::<TableRevision>(json).unwrap().advance_to(table);
             assert!(advance_revision(json.clone()).is_ok());
             json.as_object_mut().unwrap().remove("has_verified_values");
-            assert_eq!(advance_revision(json).is_ok(), is_kept, "{name}");
+            assert!(advance_revision(json).is_err(), "{name}");
         }
     });
 }

@@ -37,7 +37,7 @@ pub(crate) struct TableRevision {
     /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_stale_values: bool,
-    /// False if an earlier release has copied the rows, which missed some stale values.
+    /// False if an earlier build has stored the rows, which missed some stale values and rounded those of a widened column.
     #[serde(default)]
     has_verified_values: bool,
     /// Of the table in PostgreSQL, including the dropped ones. `None` if an earlier release has stored the revision.
@@ -183,8 +183,8 @@ impl TableRevision {
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
         }
-        if !self.has_verified_values && !mapping.list_verifiable_columns().is_empty() {
-            return Err("an earlier release has stored its generated values".to_owned());
+        if !self.has_verified_values {
+            return Err("an earlier build may have stored wrong values".to_owned());
         }
         // A type change rebuilds the key of a partitioned table without a trace, so its copy tests each new key instead.
         let get_revision = |table: &Self, index| table.columns.get(index).map(|column| column.revision.clone());

@@ -228,7 +228,19 @@ impl Application {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let EncodedApplication { writer_state, initial_time_us, schema, queries_sql } =
             EncodedApplication::decode(bytes)?;
-        Ok(Self { writer_state, initial_time_us, ..Self::compile_each_query(schema, &queries_sql)? })
+        let application = Self { writer_state, initial_time_us, ..Self::compile_each_query(schema, &queries_sql)? };
+        let has_unverified_rows = bytes[0] == 1 && application.is_from_postgres();
+        Ok(if has_unverified_rows { application.mark_tables_unverified() } else { application })
+    }
+
+    /// The PostgreSQL source of format 1 stored wrong generated values, and did not record which columns are generated.
+    /// The next source finds those in the catalog, copies their tables, and deploys the others as they are.
+    fn mark_tables_unverified(self) -> Self {
+        let mut schema = Schema::clone(&self.schema);
+        for table in &mut schema.tables {
+            table.wait_reason = Some("no source has verified the rows of an earlier release".to_owned());
+        }
+        self.replace_schema(schema)
     }
 
     /// Returns the `writer_state` of `decode(bytes)`, and compiles no query.

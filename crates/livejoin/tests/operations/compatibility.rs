@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use futures_util::{SinkExt, StreamExt};
 use livejoin_test_postgres::TestPostgres;
 use reqwest::Method;
 use rustix::process::Signal;
@@ -56,6 +58,28 @@ async fn assert_rows(cluster: &Cluster, expected: &Value) {
         let answer = run_query(cluster, json!({"query": query})).await;
         assert_eq!(&answer["rows"], expected_rows, "query {query}: {answer}");
     }
+}
+
+async fn assert_subscription_waits(cluster: &Cluster, query: &str, expected_reason: &str) {
+    let token = cluster.run_command("token").await.unwrap();
+    let url = cluster.get_client_url("gateway-0").replacen("http", "ws", 1) + "/v1/live";
+    let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
+    for message in [
+        json!({"type": "hello", "token": token.trim(), "suspension": true}),
+        json!({"type": "subscribe", "subscriptions": [{"id": 1, "query": query}]}),
+    ] {
+        socket.send(message.to_string().into()).await.unwrap();
+    }
+    let receive_reason = async {
+        loop {
+            let message = socket.next().await.unwrap().unwrap().to_string();
+            assert!(!message.contains("subscribed"), "{message}");
+            if message.contains(expected_reason) {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), receive_reason).await.unwrap();
 }
 
 async fn post_transaction(cluster: &Cluster, idempotency_key: &str, operations: Value) -> Value {
@@ -119,7 +143,7 @@ fn restore_a_released_backup() {
 }
 
 #[test]
-fn read_the_rows_and_the_checkpoint_of_a_released_postgres_source() {
+fn withhold_the_rows_and_read_the_checkpoint_of_a_released_postgres_source() {
     let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
     let schema_sql =
         "CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint NOT NULL, body text, created_at timestamptz);
@@ -129,7 +153,7 @@ fn read_the_rows_and_the_checkpoint_of_a_released_postgres_source() {
         let mut cluster = start_stored_log(RELEASE, "postgres_log.tar.xz").await;
         cluster.start_nodes(&["engine-0", "gateway-0"]).await;
         let expected = read_expected("postgres");
-        assert_rows(&cluster, &expected).await;
+        assert_subscription_waits(&cluster, "notes", "no source has verified the rows").await;
 
         // The database is another one, which the source can tell only from the checkpoint.
         replace_application(&cluster, "postgres_application");
