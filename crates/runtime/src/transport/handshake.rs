@@ -334,6 +334,40 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn deliver_no_altered_byte_of_an_encrypted_link() {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = proxy.local_addr().unwrap().to_string();
+        let (mut upstream, server_stream) = connect_streams().await;
+        let is_altering = std::cell::Cell::new(false);
+        let run_proxy = async {
+            let (mut client_reader, mut client_writer) = proxy.accept().await.unwrap().0.into_split();
+            let (mut server_reader, mut server_writer) = upstream.split();
+            let forward_requests = async {
+                let mut buffer = [0; 4096];
+                while let Ok(byte_count @ 1..) = client_reader.read(&mut buffer).await {
+                    buffer[byte_count / 2] ^= u8::from(is_altering.get());
+                    server_writer.write_all(&buffer[..byte_count]).await.unwrap();
+                }
+            };
+            _ = tokio::join!(forward_requests, tokio::io::copy(&mut server_reader, &mut client_writer));
+        };
+        let send_message = async {
+            let authenticator = build_authenticator(LinkEncryption::Always);
+            let (client, server) = tokio::join!(
+                authenticator.connect_to(&address, Purpose::Link),
+                authenticator.accept_stream(server_stream)
+            );
+            is_altering.set(true);
+            let mut client = client.unwrap();
+            client.write_all(PLAINTEXT).await.unwrap();
+            client.flush().await.unwrap();
+            server.unwrap().0.connection.read_u8().await
+        };
+        let ((), result) = tokio::join!(run_proxy, send_message);
+        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
     async fn name_cause_of_refusal() {
         for (input, expected) in [
             (&b"GET /metrics HTTP/1.1\r\n"[..], "peer does not speak the livejoin link protocol"),
