@@ -9,7 +9,7 @@ insert as equal to the stored row, and in a stage the later delete removed it.
 **Fix.** A transaction that adds a key which another row or buffer has is *contending* (`tables/contention.rs`). Its buffer keeps every write. If a
 contending transaction is staged, the table is copied.
 
-**Test.** `keep_a_buffered_insert_that_waits_for_the_delete_of_an_equal_row` and `keep_a_staged_insert_that_waits_for_the_delete_of_its_key`. No test covers the
-same race during a backfill.
+**Test.** `keep_a_buffered_insert_that_waits_for_the_delete_of_an_equal_row` and `keep_a_staged_insert_that_waits_for_the_delete_of_its_key`.
+`keep_an_insert_that_waits_for_the_delete_of_a_row_that_a_backfill_lacks` covers the same race during a backfill, and needed no fix.
 
 **Cost and limits.** One more lookup per insert, which was not measured.

@@ -9,4 +9,6 @@ If the source received the rows before the commit was visible, it kept them roun
 
 **Test.** `keep_the_values_that_an_open_transaction_writes_to_columns_that_it_has_widened`.
 
-**Limits.** A row that `93fa5af` stored wrongly stays so until it is updated or its table is copied.
+**Stored rows.** A table whose revision lacks `has_verified_values`, which was added after this fix, is copied once: `keep_no_rows_of_an_earlier_revision_format`.
+
+**Limits.** `93fa5af` was no release. Its rows are served until a source connects, and if `0a24ba4` has continued its log, nothing identifies them.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [A7](A7-hidden-catalog-changes.md) often knows only the horizon as the bound of an entry's deleter, and each advance passed it again.
 
-**Fix.** After one such copy, the count is trusted until the horizon has passed every transaction that had ended by then.
+**First fix.** After one such copy, the count is trusted until the horizon has passed every transaction that had ended by then.
 
-**Test.** `distrust_a_count_only_once_while_a_lagging_slot_advances` in `crates/postgres`.
+**Fix.** That reopened a part of A7. A name is now bound at the deploy, so a shadowing copies nothing, and the count is deleted.
 
-**Cost.** A part of A7 is open again.
+**Test.** `keep_the_schema_of_a_table_name_until_the_next_deploy`.

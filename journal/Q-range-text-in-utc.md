@@ -11,7 +11,7 @@ and the JSON of a range of dates also ignored `DateStyle`, and those of a geomet
 stored logs remain valid, and a change of the zone copies no table. Reading the rows in the role's zone would have needed both.
 Under an unsupported `DateStyle` or `extra_float_digits`, the conversion to text or JSON is refused, as it is for a date or a `real`.
 
-An extension's type whose text depends on a setting is not recognized, except `cube`.
+Only [listed types of extensions](E8-sampled-equivalence.md) can be read as text.
 
 **Tests.** `show_ranges_that_are_declared_as_text_in_the_zone_of_the_database`, `refuse_to_convert_a_foreign_text_form_that_a_setting_changes`.
 

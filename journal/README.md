@@ -129,7 +129,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A4 | fixed | [a generated interval ignores its precision](A4-generated-interval-modifier.md) |
 | A5 | fixed | [a NOT NULL constraint is applied to earlier versions](A5-early-not-null.md) |
 | A6 | fixed | [a primary key that is not valid merges rows](A6-invalid-primary-key.md) |
-| A7 | **partly fixed**, the rest **given up** | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
+| A7 | fixed | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
 | A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
 | A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
 | A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
@@ -520,6 +520,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
 | N915 | fixed | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
+| D1 | fixed | [`check` left its settings in the application's connection pool](D1-settings-left-in-a-pool.md) |
+| D9 | fixed | [a scan in a slot's first snapshot could corrupt the table](D9-hint-bits-in-a-first-snapshot.md) |
+| D10 | fixed | [old minor versions of PostgreSQL lose decoded changes](D10-minor-versions.md) |
+| E3 | fixed | [for 5 s after a new overload, results used the built-in function](E3-new-overload.md) |
+| E4 | fixed | [the default `sslmode` took rows from an unverified server](E4-unverified-postgres.md) |
+| E5 | fixed | [casts and parameters ignored `array_nulls = off`](E5-array-nulls.md) |
+| E8 | fixed | [three equivalences rested on samples](E8-sampled-equivalence.md) |
 | E6 | fixed | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
 | E11 | fixed | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
@@ -621,6 +628,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | refuted by reading | The rename of `secrets.env` has no directory sync |
 | refuted | A refused edit leaves its new guard undeployed: a refused deploy must change nothing, and is reported |
 | refuted | A resume with other claims must be reset as `query_changed`: its token does not match the result, for which the protocol specifies `expired` |
+| refuted | A snapshot that a proxy alters reaches the client: an encrypted link fails instead (`deliver_no_altered_byte_of_an_encrypted_link`), and [a remote PostgreSQL is verified](E4-unverified-postgres.md). Without TLS it stays possible, and is outside the fault model |
 | not reproduced | A reset on a silent log stalls: the slowest of 985 took 47 ms |
 
 Seen once or suspected, and not examined since:
@@ -631,10 +639,8 @@ Seen once or suspected, and not examined since:
 - With `connect_timeout=0` and a silent host, a source's file descriptors grew from 28 to 101 in 40 s.
 - After `restore --timeline 5` with a running gateway, a surviving commit got `rewound`, as in [N632](N632-new-commit-before-a-requested-fork.md).
 - In the simulation, a log server with a slow disk seemed healthy and [did not open a feed](N620-restart-returns-to-a-slow-server.md) for 2.8 s.
-- On `76a3214`, a snapshot that a proxy altered reached the client, and an engine answered nothing for 20 s after a pause of 2 s.
+- On `76a3214`, an engine answered nothing for 20 s after a pause of 2 s.
 - A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
-- [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.
-- The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
 - Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
   gives an error for infinite intervals.

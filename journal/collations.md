@@ -31,6 +31,8 @@ A cluster on glibc 2.39 then matched PostgreSQL on 2.36 in 5,120 results of 64 q
 `initcap` also needs the class of every character, and stays refused. ICU's order changes with each Unicode version, and several
 versions can be installed, so it still has to be equal.
 
+A sample cannot prove an equal order, so this [was removed again](E8-sampled-equivalence.md), except for the case tables of a byte order.
+
 ## Sort keys under glibc
 
 The first guess was that `strxfrm` only differed from `strcoll` in releases before 2.28. It is wrong. On glibc 2.36, of 3 million
