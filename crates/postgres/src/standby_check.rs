@@ -3,13 +3,14 @@
 //!
 //! The check commits nothing, so it cannot disturb the active source.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use livejoin_data::Schema;
 use livejoin_runtime::RemoteHandle;
 use livejoin_sql::ApplicationSource;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, CatalogScope};
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
@@ -47,7 +48,7 @@ impl StandbyCheck {
         }
     }
 
-    async fn check_upstream(&self, files: Option<ApplicationSource>) -> Result<()> {
+    async fn check_upstream(&self, files: Option<(ApplicationSource, Arc<Schema>)>) -> Result<()> {
         let mut connection = Connection::open_for_queries(&self.url, APPLICATION_NAME).await?;
         if check_server(&mut connection, &self.slot_name).await?.is_none() {
             let name = self.slot_name.as_str();
@@ -56,17 +57,24 @@ impl StandbyCheck {
             )));
         }
         Connection::open_for_replication(&self.url, APPLICATION_NAME).await?;
-        let Some(files) = files else { return Ok(()) };
+        let Some((files, deployed)) = files else { return Ok(()) };
         connection.execute("SET lock_timeout = 1").await?;
-        match self.check_files(&mut connection, &files).await {
+        match self.check_files(&mut connection, &files, &deployed).await {
             // A takeover does not wait for locks either.
             Err(error) if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) => Ok(()),
             result => result,
         }
     }
 
-    async fn check_files(&self, connection: &mut Connection, files: &ApplicationSource) -> Result<()> {
-        let catalog = Catalog::read(connection, &self.slot_name, files).await?;
+    async fn check_files(
+        &self,
+        connection: &mut Connection,
+        files: &ApplicationSource,
+        deployed: &Schema,
+    ) -> Result<()> {
+        let catalog =
+            Catalog::read_scope(connection, &self.slot_name, files, Some(deployed), CatalogScope::AllTables, None)
+                .await?;
         let mapping = Mapping::build(catalog, files, &Schema::default())?;
         ShadowingCheck::skip_parse_trees().check_queries(connection, &mapping.application).await
     }

@@ -34,6 +34,15 @@ fn keep_the_schema_of_a_table_name_until_the_next_deploy() {
     assert_eq!(recorder.get_reset_count(), 1);
 }
 
+#[test]
+fn keep_a_standby_ready_if_a_shadowing_table_does_not_fit_the_query() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let arguments = ["--log-servers=1", "--primaries=2", "--engines=1"];
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", &arguments);
+    cluster.kill_source(|| database.execute("CREATE SCHEMA postgres CREATE TABLE items ()"));
+    cluster.wait_for_readiness();
+}
+
 const OVERLOAD_SCHEMA_SQL: &str = "CREATE TYPE level AS ENUM ('low');
     CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar DEFAULT 'Bug', level level DEFAULT 'low');
     CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint);

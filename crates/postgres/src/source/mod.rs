@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
-use livejoin_data::SessionSettings;
+use livejoin_data::{Schema, SessionSettings};
 use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
@@ -119,12 +119,14 @@ impl Source {
         self.active.is_none() && self.node.replica.get_application().is_some()
     }
 
-    /// Returns the files that this source would run after a takeover, unless they also fail on the active source.
-    pub fn find_files_to_check(&self) -> Option<ApplicationSource> {
+    /// Returns the files that this source would run after a takeover, with their deployed schema, unless they also fail on
+    /// the active source.
+    pub fn find_files_to_check(&self) -> Option<(ApplicationSource, Arc<Schema>)> {
         let application = self.node.replica.get_application()?;
         let has_waiting_table = application.get_schema().tables.iter().any(|table| table.wait_reason.is_some());
-        (application.list_refused_queries().is_empty() && !has_waiting_table)
-            .then(|| deployment::get_deployed_files(application, &self.config.directory))
+        (application.list_refused_queries().is_empty() && !has_waiting_table).then(|| {
+            (deployment::get_deployed_files(application, &self.config.directory), application.get_schema().clone())
+        })
     }
 
     /// A standby is ready only while its newest `result` is `Ok`.
