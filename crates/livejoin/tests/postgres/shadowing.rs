@@ -1,6 +1,8 @@
 //! Tables and overloads that are created under the names that a deployed query uses.
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_command};
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_command, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
@@ -39,7 +41,11 @@ fn keep_a_standby_ready_if_a_shadowing_table_does_not_fit_the_query() {
     let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
     let arguments = ["--log-servers=1", "--primaries=2", "--engines=1"];
     let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", &arguments);
-    cluster.kill_source(|| database.execute("CREATE SCHEMA postgres CREATE TABLE items ()"));
+    let standby = cluster.wait_for_source("standby");
+    database.execute("CREATE SCHEMA postgres CREATE TABLE items ()");
+    // The restarted standby is ready only after a new check.
+    cluster.pause_node(&standby);
+    send_signal(&standby, Signal::KILL);
     cluster.wait_for_readiness();
 }
 
