@@ -67,7 +67,9 @@ pub struct SeedReport {
 
 /// Runs the seeds in parallel, and returns their reports in order.
 pub fn run_seeds(upstream: Upstream, seeds: Range<u64>) -> Vec<SeedReport> {
-    seeds.into_par_iter().map(|seed| run_seed(upstream, seed)).collect()
+    // On a default stack, the compiler maps a larger one for each query, and all threads wait for the process's memory map.
+    let pool = rayon::ThreadPoolBuilder::new().stack_size(64 << 20).build().expect("threads can be started");
+    pool.install(|| seeds.into_par_iter().map(|seed| run_seed(upstream, seed)).collect())
 }
 
 pub fn run_seed(upstream: Upstream, seed: u64) -> SeedReport {

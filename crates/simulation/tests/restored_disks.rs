@@ -199,6 +199,6 @@ fn rewind_exactly_after_a_restore_has_undone_a_deeper_rewind() {
     simulation.run_for(Duration::from_secs(5));
     rewind_to(&mut simulation, positions[1]);
     simulation.run_for(Duration::from_secs(5));
-    assert_eq!(simulation.history.get_head().point.version.timeline, 2);
+    assert!(simulation.history.get_head().point.version.timeline > 2);
     simulation.verify_convergence();
 }

@@ -29,8 +29,8 @@ impl Ingest<'_> {
         if !kind.may_have_origin {
             return commit.get_unix_time_us();
         }
-        let send_time_us = kind.send_time_us + POSTGRES_EPOCH_UNIX_US;
-        let previous_time_us = read_clock(self.replica.get_store()).unwrap_or(send_time_us);
+        let send_time_us = kind.send_time_us.saturating_add(POSTGRES_EPOCH_UNIX_US);
+        let previous_time_us = read_clock(self.replica.get_store()).unwrap_or(0);
         commit.get_unix_time_us().max(previous_time_us).min(send_time_us)
     }
 
