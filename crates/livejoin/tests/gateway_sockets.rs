@@ -226,7 +226,7 @@ fn read_tls_files_that_start_with_a_byte_order_mark() {
 }
 
 #[tokio::test]
-async fn serve_a_slow_reader_over_tls() {
+async fn serve_the_subscribe_command_and_a_slow_reader_over_tls() {
     let (directory, identity) =
         (TempDir::new().unwrap(), rcgen::generate_simple_self_signed(["localhost".into()]).unwrap());
     let files = [("tls-certificate", identity.cert.pem()), ("tls-key", identity.signing_key.serialize_pem())];
@@ -235,6 +235,14 @@ async fn serve_a_slow_reader_over_tls() {
         format!("--{option}={}", directory.path().join(option).display())
     });
     let cluster = start_cluster(directory, &arguments).await;
+    let url = format!("--url=https://{}", cluster.get_gateway_address()).replace("127.0.0.1", "localhost");
+    let subscribe = ["subscribe", "notes", "--count=1", "--claim=sub=reader", &url];
+    let output = cluster.run_command(&[&subscribe[..], &["--ca-certificate=tls-certificate"]].concat());
+    assert!(output.contains(r#""rows":["#), "{output}");
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_livejoin"));
+    let output = command.args(["subscribe", "notes", "--token=unused", &url]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("invalid peer certificate"), "{output:?}");
+
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
     let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));

@@ -32,6 +32,15 @@ impl CertificateVerifier {
 pub fn build_client_tls_config(pem: &[u8]) -> anyhow::Result<ClientConfig> {
     let roots: Vec<_> = CertificateDer::pem_slice_iter(&remove_byte_order_marks(pem)).collect::<Result<_, _>>()?;
     anyhow::ensure!(!roots.is_empty(), "the file holds no certificate");
+    build_config_with_roots(roots)
+}
+
+/// As [`build_client_tls_config`], with the certificates that the system trusts.
+pub fn build_system_tls_config() -> anyhow::Result<ClientConfig> {
+    build_config_with_roots(rustls_native_certs::load_native_certs().certs)
+}
+
+fn build_config_with_roots(roots: Vec<CertificateDer<'static>>) -> anyhow::Result<ClientConfig> {
     Ok(ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?
         .dangerous()

@@ -14,7 +14,7 @@ mod report;
 mod secret;
 mod transport;
 
-pub use certificate_verifier::{CertificateVerifier, build_client_tls_config};
+pub use certificate_verifier::{CertificateVerifier, build_client_tls_config, build_system_tls_config};
 pub use http::{HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};

@@ -1,10 +1,11 @@
 //! How an operator's command reaches the HTTP endpoints of a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use livejoin_runtime::build_client_tls_config;
 use reqwest::Client;
+use tokio_rustls::rustls::ClientConfig;
 
 use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
 
@@ -53,9 +54,7 @@ impl ConnectionOptions {
         ensure!(!urls.is_empty(), "--url or {ADMIN_URL_VARIABLE} has no URL");
         let mut builder = Client::builder();
         if let Some(path) = self.ca_certificate {
-            let describe_file = || format!("cannot read --ca-certificate {}", path.display());
-            let pem = std::fs::read(&path).with_context(describe_file)?;
-            builder = builder.tls_backend_preconfigured(build_client_tls_config(&pem).with_context(describe_file)?);
+            builder = builder.tls_backend_preconfigured(read_ca_certificate(&path)?);
         } else if urls.iter().all(|url| url.starts_with("http:")) {
             // Loading the system's certificates fails on a machine that has none.
             builder = builder.tls_certs_only([]);
@@ -63,4 +62,10 @@ impl ConnectionOptions {
         let admin_token = read_secret(&data_directory, ADMIN_TOKEN_VARIABLE)?;
         Ok(Connection { client: builder.build()?, urls, admin_token })
     }
+}
+
+/// Returns a configuration that trusts only the file of `--ca-certificate`.
+pub fn read_ca_certificate(path: &Path) -> anyhow::Result<ClientConfig> {
+    let describe_file = || format!("cannot read --ca-certificate {}", path.display());
+    build_client_tls_config(&std::fs::read(path).with_context(describe_file)?).with_context(describe_file)
 }

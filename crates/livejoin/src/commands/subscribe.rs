@@ -2,17 +2,19 @@
 
 use std::io::{ErrorKind, IsTerminal, Write, stdout};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
 use livejoin_data::unescape_reserved_keys;
 use livejoin_load::client::{ClientEvent, Column, Outcome, Staleness};
 use livejoin_progress::Version;
-use livejoin_runtime::wait_for_termination;
+use livejoin_runtime::{build_system_tls_config, wait_for_termination};
 use livejoin_sql::JsonObject;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::connection::read_ca_certificate;
 use super::token::{Assignment, parse_assignment, sign_development_token};
 use crate::local::{DEFAULT_DATA_DIRECTORY, Manifest};
 use crate::terminal::{LiveClient, LiveTable, REDRAW_INTERVAL, Screen};
@@ -36,9 +38,13 @@ pub struct SubscribeOptions {
     #[arg(long, env = "LIVEJOIN_TOKEN", hide_env_values = true, value_name = "JWT")]
     token: Option<String>,
 
-    /// Gateway to connect to; repeatable [default: those of the local cluster]
+    /// Gateway to connect to, as an http or https URL; repeatable [default: those of the local cluster]
     #[arg(long = "url", value_name = "URL")]
     gateway_urls: Vec<String>,
+
+    /// PEM file with the certificate authorities to trust [default: those of the system]
+    #[arg(long, env = "LIVEJOIN_CA_CERTIFICATE", value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
 
     /// Data directory of `livejoin up`
     #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
@@ -64,6 +70,8 @@ pub async fn run_subscribe(options: SubscribeOptions) -> anyhow::Result<()> {
     };
     let parameters = to_raw_value(&JsonObject::from_iter(options.parameters))?;
     let mut client = LiveClient::with_cell_type(gateway_urls, token);
+    let tls_config = options.ca_certificate.as_deref().map_or_else(build_system_tls_config, read_ca_certificate)?;
+    client.tls = Some(Arc::new(tls_config).into());
     let id = client.subscribe(&options.query, &parameters);
     if options.json || options.count.is_some() || !stdout().is_terminal() {
         return print_results(client, id, options.count.unwrap_or(u64::MAX)).await;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::TlsConnector;
 
 use super::Socket;
 
@@ -36,10 +37,16 @@ pub(crate) struct GatewaySocket {
 
 impl GatewaySocket {
     /// Connects to the gateway at `url` and queues `hello`. `round_count` is how often all gateways have failed.
-    pub async fn connect(url: &str, token: &str, options: TabOptions, round_count: u32) -> anyhow::Result<Self> {
+    pub async fn connect(
+        url: &str,
+        token: &str,
+        options: TabOptions,
+        round_count: u32,
+        tls: Option<&TlsConnector>,
+    ) -> anyhow::Result<Self> {
         let TabOptions { reset_differences, is_hidden } = options;
         let factor = 1 << round_count.min(DOUBLING_COUNT_MAX);
-        let mut socket = timeout(HANDSHAKE_TIMEOUT * factor, Socket::connect(url, "/v1/live", None)).await??;
+        let mut socket = timeout(HANDSHAKE_TIMEOUT * factor, Socket::connect(url, "/v1/live", None, tls)).await??;
         socket
             .queue_text(&json!({"type": "hello", "token": token, "reset_differences": reset_differences}).to_string());
         let interval = if is_hidden { HIDDEN_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };

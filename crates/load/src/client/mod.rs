@@ -21,6 +21,7 @@ use rand::Rng;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
+use tokio_rustls::TlsConnector;
 
 pub use error::ProtocolError;
 pub(crate) use gateway_socket::{GatewaySocket, TabOptions};
@@ -60,6 +61,8 @@ pub(crate) fn draw_backoff(random: &mut impl Rng, round_count: u32) -> Duration 
 
 /// Keeps subscriptions current across disconnects, rotating through the gateways.
 pub struct LiveClient<C = Value> {
+    /// Needed for `https://` and `wss://` URLs.
+    pub tls: Option<TlsConnector>,
     gateway_urls: Vec<String>,
     token: String,
     state: ClientState<C>,
@@ -81,6 +84,7 @@ impl<C: Cell> LiveClient<C> {
     /// Returns a client that stores values as `C`. Unlike [`Value`], `Box<RawValue>` keeps every digit of a number.
     pub fn with_cell_type(gateway_urls: Vec<String>, token: String) -> Self {
         Self {
+            tls: None,
             gateway_urls,
             token,
             state: ClientState::default(),
@@ -154,7 +158,7 @@ impl<C: Cell> LiveClient<C> {
         self.attempt_count += 1;
         self.consecutive_failure_count += 1;
         let options = TabOptions { reset_differences: true, is_hidden: false };
-        match GatewaySocket::connect(url, &self.token, options, round_count).await {
+        match GatewaySocket::connect(url, &self.token, options, round_count, self.tls.as_ref()).await {
             Ok(socket) => {
                 self.socket = Some(socket);
                 self.has_connected = true;

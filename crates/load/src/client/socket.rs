@@ -7,12 +7,15 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, Cursor};
+use std::pin::Pin;
 use std::task::{Poll, ready};
 use std::time::Instant;
 
 use anyhow::Context;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::frame::{Frame, FrameHeader};
@@ -23,8 +26,14 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A larger message fails the connection.
 const MESSAGE_BYTES_MAX: u64 = 1 << 30;
 
+enum Stream {
+    Plain(TcpStream),
+    /// Has no arrival times from the kernel.
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
 pub struct Socket {
-    stream: TcpStream,
+    stream: Stream,
     incomplete_frame: Vec<u8>,
     /// The payload so far of a fragmented message.
     incomplete_message: Vec<u8>,
@@ -32,22 +41,39 @@ pub struct Socket {
 }
 
 impl Socket {
-    /// Opens the WebSocket at `path` of the `http://` server `base_url`. The server must not send a message first.
-    pub async fn connect(base_url: &str, path: &str, bearer_token: Option<&str>) -> anyhow::Result<Self> {
-        let authority = base_url.strip_prefix("http://").or_else(|| base_url.strip_prefix("ws://"));
-        let authority = authority.with_context(|| format!("URL {base_url:?} must start with http:// or ws://"))?;
+    /// Opens the WebSocket at `path` of the server `base_url`, which must not send a message first. An `https://` or `wss://`
+    /// URL needs `tls`.
+    pub async fn connect(
+        base_url: &str,
+        path: &str,
+        bearer_token: Option<&str>,
+        tls: Option<&TlsConnector>,
+    ) -> anyhow::Result<Self> {
+        let (authority, tls, default_port) = match base_url.split_once("://") {
+            Some(("http" | "ws", authority)) => (authority, None, 80),
+            Some(("https" | "wss", authority)) => {
+                (authority, Some(tls.context("this command does not support TLS")?), 443)
+            }
+            _ => anyhow::bail!("URL {base_url:?} must start with http://, https://, ws:// or wss://"),
+        };
         let mut request = format!("ws://{}{path}", authority.trim_end_matches('/')).into_client_request()?;
         if let Some(token) = bearer_token {
             request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
         }
-        let address =
-            format!("{}:{}", request.uri().host().unwrap_or_default(), request.uri().port_u16().unwrap_or(80));
-        let mut stream = TcpStream::connect(address).await?;
+        let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let mut stream = TcpStream::connect((host.as_str(), request.uri().port_u16().unwrap_or(default_port))).await?;
         stream.set_nodelay(true)?;
         enable_timestamps(&stream)?;
         // Closing with a reset leaves no TIME_WAIT entry, so reconnect storms do not exhaust the ephemeral ports.
         stream.set_zero_linger()?;
-        Box::pin(tokio_tungstenite::client_async(request, &mut stream)).await?;
+        let stream = if let Some(tls) = tls {
+            let mut stream = Box::new(Box::pin(tls.connect(host.try_into()?, stream)).await?);
+            Box::pin(tokio_tungstenite::client_async(request, &mut stream)).await?;
+            Stream::Tls(stream)
+        } else {
+            Box::pin(tokio_tungstenite::client_async(request, &mut stream)).await?;
+            Stream::Plain(stream)
+        };
         Ok(Self { stream, incomplete_frame: Vec::new(), incomplete_message: Vec::new(), output: Vec::new() })
     }
 
@@ -69,10 +95,16 @@ impl Socket {
     /// Writes the queued frames. Cancellation-safe.
     pub async fn flush_output(&mut self) -> io::Result<()> {
         while !self.output.is_empty() {
-            let written_bytes = self.stream.write(&self.output).await?;
+            let written_bytes = match &mut self.stream {
+                Stream::Plain(stream) => stream.write(&self.output).await?,
+                Stream::Tls(stream) => stream.write(&self.output).await?,
+            };
             self.output.drain(..written_bytes);
         }
         self.output = Vec::new();
+        if let Stream::Tls(stream) = &mut self.stream {
+            stream.flush().await?;
+        }
         Ok(())
     }
 
@@ -83,7 +115,14 @@ impl Socket {
         }
         let read_once = poll_fn(|context| {
             READ_BUFFER.with_borrow_mut(|buffer| {
-                let (byte_count, arrival_time) = ready!(poll_receive(&self.stream, context, buffer))?;
+                let (byte_count, arrival_time) = match &mut self.stream {
+                    Stream::Plain(stream) => ready!(poll_receive(stream, context, buffer))?,
+                    Stream::Tls(stream) => {
+                        let mut buffer = ReadBuf::new(buffer);
+                        ready!(Pin::new(stream).poll_read(context, &mut buffer))?;
+                        (buffer.filled().len(), Instant::now())
+                    }
+                };
                 Poll::Ready(self.handle_input(&buffer[..byte_count], &mut |text| handle_text(text, arrival_time)))
             })
         });

@@ -85,7 +85,7 @@ impl SessionHandle {
         let count_visible_tabs = |tab_count: usize| (tab_count as f64 * self.visible_share) as usize;
         let is_hidden = count_visible_tabs(tab_index + 1) == count_visible_tabs(tab_index);
         let options = TabOptions { reset_differences: self.requests_reset_differences, is_hidden };
-        let socket = GatewaySocket::connect(gateway_url, &token, options, round_count).await?;
+        let socket = GatewaySocket::connect(gateway_url, &token, options, round_count, None).await?;
         self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
         Ok(socket)
     }

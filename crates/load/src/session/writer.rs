@@ -118,7 +118,8 @@ impl SessionHandle {
         last_progress_time: &mut Instant,
     ) -> Result<std::convert::Infallible, StreamError> {
         let path = format!("/v1/transactions/stream?timeline={}", self.borrow_session().checker.get_timeline());
-        let connect = Socket::connect(self.primary.get_active_url(), &path, Some(&self.primary.endpoints.admin_token));
+        let connect =
+            Socket::connect(self.primary.get_active_url(), &path, Some(&self.primary.endpoints.admin_token), None);
         let connect_result = tokio::time::timeout(ACK_TIMEOUT, connect).await.map_err(convert_interruption)?;
         let mut socket = connect_result.map_err(convert_interruption)?;
         let (connect_time, mut in_flight_count) = (Instant::now(), 0);
