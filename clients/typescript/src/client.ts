@@ -1,6 +1,7 @@
+import { AnswerOrder } from "./answer-order.js";
 import { Connection, type WebSocketConstructor } from "./connection.js";
 import { LiveError, wrapError } from "./error.js";
-import { parseJson, stringifyJson } from "./json.js";
+import { RawJson, parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
 import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
 import { RequestQueue } from "./request-queue.js";
@@ -23,6 +24,10 @@ import { VersionWaiters } from "./waiters.js";
 
 const CLOSED_RESULT: QueryResult = { status: "error", error: createClosedError(), retry: () => undefined };
 const SILENT_GATEWAY: Staleness = { cause: "disconnected", message: "the gateway has not answered since the tab woke" };
+const RESUME_PENDING: Staleness = {
+  cause: "disconnected",
+  message: "the results have not resumed since the reconnect",
+};
 /** The longest delay of a one-shot answer for a first result. A connection that needs longer is stale. */
 const ANSWER_DELAY_MAX_MS = 2_000;
 
@@ -48,9 +53,15 @@ export interface FetchOptions {
   readonly signal?: AbortSignal;
 }
 
-type QueryResponse =
-  | { version: Version; log_tag?: number; columns: Column[]; rows: Json[][]; stale?: Staleness }
-  | { error: { code: string; message: string } };
+interface QueryAnswer {
+  version: Version;
+  log_tag: number;
+  columns: Column[];
+  rows: Json[][];
+  stale?: Staleness;
+}
+
+type QueryResponse = QueryAnswer | { error: { code: string; message: string } };
 
 /** One connection, and any number of live queries that are all at the same version. It connects on first use. */
 export class LiveClient {
@@ -60,12 +71,16 @@ export class LiveClient {
   readonly #suspension: boolean;
   readonly #heartbeatIntervalMs: number;
   readonly #store = new ResultStore(() => this.#scheduleRequests());
+  readonly #answerOrder = new AnswerOrder(this.#store.seenVersion);
   readonly #waiters = new VersionWaiters();
   readonly #listeners = new Listeners<undefined>();
   readonly #requestQueue = new RequestQueue(() => this.#scheduleRequests());
   #resumeBuffer = new ResumeBuffer();
   #connection: Connection | undefined;
   #state: ConnectionState = { status: "idle" };
+  /** From `stale` until `current` or the end of the connection. */
+  #reportedStaleness: Staleness | undefined;
+  #isGatewaySilent = false;
   #areRequestsScheduled = false;
 
   constructor({ url, token, WebSocket, suspension = true, heartbeatIntervalMs = 5_000 }: ClientOptions) {
@@ -109,35 +124,18 @@ export class LiveClient {
     return (this.#state.status === "closed" && !result.error ? CLOSED_RESULT : result) as QueryResult<Row>;
   }
 
-  /** Runs a query once, over HTTP and without retries. */
+  /** Runs a query once, over HTTP. A failed request is not retried. Overlapping calls resolve in version order. */
   async fetchRows<Params extends object, Row = UntypedRow>(
     query: Query<Params, Row>,
     params: NoInfer<Params>,
     { minimumVersion, signal }: FetchOptions = {},
   ): Promise<{ version: Version; rows: Row[]; staleness?: Staleness }> {
-    if (this.#state.status === "closed") throw createClosedError();
-    const body = stringifyJson({
-      query,
-      params,
-      minimum_version: minimumVersion,
-      previous: this.#store.seenVersion.highest,
-    });
-    const headers = { authorization: `Bearer ${await runAbortable(() => this.#tokens.getUsableToken(), signal)}` };
-    const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
-    const answer = await fetch(url, { method: "POST", headers, body, signal })
-      .then(readQueryResponse)
-      .catch((cause: unknown) => {
-        signal?.throwIfAborted();
-        throw wrapError(cause, "disconnected", `POST ${url.href} failed`);
-      });
-    if ("error" in answer) {
-      if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
-      throw new LiveError(answer.error.code, answer.error.message);
-    }
-    if (this.#store.hasPostponedResult) await runAbortable(() => this.#waitForPostponedResults(), signal);
-    // A gateway of an earlier release names no log.
-    if (answer.log_tag !== undefined)
-      this.#store.seenVersion.recordOneShotVersion({ log_tag: answer.log_tag, version: answer.version });
+    // A repeated request must not see a later mutation of `params`.
+    const request = { query, params: new RawJson(serializeParams(params)), minimum_version: minimumVersion };
+    const answer = await runAbortable(
+      () => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal)),
+      signal,
+    );
     const rows = answer.rows.map(buildRowFactory(answer.columns)) as Row[];
     return { version: answer.version, rows, ...(answer.stale && { staleness: answer.stale }) };
   }
@@ -187,6 +185,25 @@ export class LiveClient {
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
   }
 
+  async #requestAnswer(request: object, signal: AbortSignal | undefined): Promise<QueryAnswer> {
+    if (this.#state.status === "closed") throw createClosedError();
+    const body = stringifyJson({ ...request, previous: this.#store.seenVersion.highest });
+    const headers = { authorization: `Bearer ${await runAbortable(() => this.#tokens.getUsableToken(), signal)}` };
+    const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
+    const answer = await fetch(url, { method: "POST", headers, body, signal })
+      .then(readQueryResponse)
+      .catch((cause: unknown) => {
+        signal?.throwIfAborted();
+        throw wrapError(cause, "disconnected", `POST ${url.href} failed`);
+      });
+    if ("error" in answer) {
+      if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
+      throw new LiveError(answer.error.code, answer.error.message);
+    }
+    if (this.#store.hasPostponedResult) await runAbortable(() => this.#waitForPostponedResults(), signal);
+    return answer;
+  }
+
   /** Each answer raises the version that a first result waits for, so without this wait polling could postpone it forever. */
   #waitForPostponedResults(): Promise<void> {
     return new Promise((resolve) => {
@@ -225,8 +242,7 @@ export class LiveClient {
       },
       handleMessage: (message) => this.#handleMessage(message),
       handleSilence: (isSilent) => {
-        if (this.#state.staleness) return;
-        this.#store.setConnectionStaleness(isSilent ? SILENT_GATEWAY : undefined);
+        this.#isGatewaySilent = isSilent;
         this.#finishChange();
       },
       handleClose: (error, isRefusal) => this.#handleDisconnect({ status: "reconnecting", error }, error, isRefusal),
@@ -254,12 +270,9 @@ export class LiveClient {
       this.#store.seenVersion.connectionLogTag = message.log_tag;
       this.#requestQueue.confirmLimits(message);
     } else if (message.type === "stale") {
-      const staleness = { cause: message.cause, message: message.message };
-      this.#state = { status: "connected", staleness };
-      this.#store.setConnectionStaleness(staleness);
+      this.#reportedStaleness = { cause: message.cause, message: message.message };
     } else if (message.type === "current") {
-      this.#state = { status: "connected" };
-      this.#store.setConnectionStaleness(undefined);
+      this.#reportedStaleness = undefined;
     } else if (message.type === "suspended") {
       this.#store.suspendSubscription(message.id, { cause: message.cause, message: message.message });
     } else if (message.type === "gaps") {
@@ -275,6 +288,8 @@ export class LiveClient {
 
   #handleDisconnect(state: ConnectionState, error: LiveError, isRefusal: boolean): void {
     this.#state = state;
+    this.#reportedStaleness = undefined;
+    this.#isGatewaySilent = false;
     this.#requestQueue.handleDisconnect();
     this.#resumeBuffer = new ResumeBuffer();
     this.#store.handleDisconnect(error, isRefusal);
@@ -283,8 +298,18 @@ export class LiveClient {
     this.#finishChange();
   }
 
+  /** A new connection starts as current for its gateway, but the client's rows are old until their resume is answered. */
+  #updateStaleness(): void {
+    if (this.#state.status !== "connected") return;
+    const gatewayStaleness = this.#reportedStaleness ?? (this.#isGatewaySilent ? SILENT_GATEWAY : undefined);
+    this.#store.setConnectionStaleness(gatewayStaleness);
+    const staleness = gatewayStaleness ?? (this.#store.hasUnresumedRows ? RESUME_PENDING : undefined);
+    if (staleness !== this.#state.staleness) this.#state = { status: "connected", ...(staleness && { staleness }) };
+  }
+
   #finishChange(): void {
     this.#sendRequests();
+    this.#updateStaleness();
     this.#store.notifyListeners();
     this.#listeners.notify(undefined);
   }
@@ -299,6 +324,7 @@ export class LiveClient {
       this.#connection?.runHandler(() => this.#applyBufferedMessages());
       this.#sendRequests();
       this.#store.notifyListeners();
+      if (this.#state.staleness === RESUME_PENDING && !this.#store.hasUnresumedRows) this.#finishChange();
     });
   }
 

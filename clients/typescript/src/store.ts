@@ -84,6 +84,12 @@ export class ResultStore {
     return this.listResumingIds().length > 0;
   }
 
+  /** As `isResuming`, but also before the resume is requested. */
+  get hasUnresumedRows(): boolean {
+    for (const { hold } of this.#subscriptionsByKey.values()) if (hold?.staleness === DISCONNECTED) return true;
+    return false;
+  }
+
   /** Whether a first result that the connection is advancing has had to wait for more than one one-shot answer. */
   get hasPostponedResult(): boolean {
     const isPostponed = ({ isMinimumVersionRaised, hold }: Subscription) => isMinimumVersionRaised && !hold;
@@ -184,6 +190,7 @@ export class ResultStore {
 
   /** Applies `stale`, or with `undefined`, `current`. */
   setConnectionStaleness(staleness: Staleness | undefined): void {
+    if (staleness === this.#connectionStaleness) return;
     this.#connectionStaleness = staleness;
     for (const subscription of this.#subscriptionsById.values()) this.#publishRows(subscription);
   }

@@ -97,7 +97,7 @@ export interface ConnectionState {
   readonly status: "idle" | "connecting" | "connected" | "reconnecting" | "closed";
   /** Why the last connection or attempt ended, while `reconnecting`. */
   readonly error?: LiveError;
-  /** Present while the connection is `connected`, and more than 2 s behind the database. */
+  /** Present while the connection is `connected`, but more than 2 s behind the database, silent, or still resuming. */
   readonly staleness?: Staleness;
 }
 

@@ -298,6 +298,37 @@ describe("two tabs", () => {
     for (const page of tabs) expect(await page.getByRole("log").innerText()).not.toContain("Reset");
   });
 
+  test("stay stale while a resume or a first result waits for a held stream", async () => {
+    await createIssue("Archive a project");
+    const card = findCard(tabs[0], "Archive a project");
+    await callApi("PUT", "withheld-streams", { table: "comments", is_withheld: true });
+    await callApi("POST", `issues/${await card.getAttribute("data-id")}/comments`, { body: "This comment is held." });
+    const waitForStatus = (page: Page, status: string) => page.locator(`.connection[data-status=${status}]`).waitFor();
+    await waitInBothTabs((page) => waitForStatus(page, "stale"));
+    const statuses = await tabs[0].locator(".connection").evaluateHandle((indicator: HTMLElement) => {
+      const statuses: unknown[] = [];
+      new MutationObserver(() => statuses.push(indicator.dataset.status)).observe(indicator, { attributes: true });
+      return statuses;
+    });
+    await clickButton("Kill the gateway");
+    await expect.poll(async () => (await statuses.jsonValue()).join()).toMatch(/reconnecting,(stale|connected)/);
+    expect(await statuses.jsonValue()).not.toContain("connected");
+    await waitInBothTabs((page) => page.locator(".connection[title*='is behind']").waitFor());
+
+    const newTab = await browser.newPage();
+    onTestFinished(() => newTab.close());
+    await newTab.goto(`${pageUrl}/#${accessToken}`);
+    await waitForStatus(newTab, "stale");
+    await newTab.getByText(/^Waiting, because .* is behind/).waitFor();
+    expect(await statuses.jsonValue()).not.toContain("connected");
+
+    await callApi("PUT", "withheld-streams", { table: "comments", is_withheld: false });
+    for (const page of [...tabs, newTab]) {
+      await waitForStatus(page, "connected");
+      expect(await findCard(page, "Archive a project").getByTitle("Comments").allTextContents()).toEqual(["1"]);
+    }
+  });
+
   test("get resets after a rewind, and lose the discarded edit", async () => {
     await createIssue("Discarded by the rewind");
     // Each click discards a fixed number of positions, so the traffic must not add more in between.

@@ -241,7 +241,7 @@ describe("the version of a fetchRows answer", () => {
     });
   });
 
-  test.fails("N922: is not below that of an overlapping call that has already resolved", async () => {
+  test("is not below that of an overlapping call that has already resolved", async () => {
     const { client, fetchMock, fetchAtVersion } = createFetchingClient();
     const createResponse = (version: Version) => Response.json({ version, log_tag: 7, columns: [], rows: [] });
     fetchMock.mockImplementationOnce(() => new Promise((resolve) => setTimeout(resolve, 100, createResponse([1, 10]))));
@@ -251,6 +251,26 @@ describe("the version of a fetchRows answer", () => {
     fetchMock.mockResolvedValueOnce(createResponse([1, 20]));
     await vi.advanceTimersByTimeAsync(100);
     expect((await slowAnswer).version).toEqual([1, 20]);
+  });
+
+  test.each([100, 3_000])("is reached by a query of %i ms while a faster one is polled", async (durationMs) => {
+    const { client, fetchMock } = createFetchingClient();
+    let position = 0;
+    fetchMock.mockImplementation((_url, request) => {
+      const response = Response.json({ version: [1, ++position], log_tag: 7, columns: [], rows: [] });
+      const delayMs = (request?.body as string).includes("slow") ? durationMs : 10;
+      return new Promise((resolve) => setTimeout(resolve, delayMs, response));
+    });
+    const answers: { query: string; position: number }[] = [];
+    const fetchAnswer = async (query: string) =>
+      answers.push({ query, position: (await client.fetchRows(query, {})).version[1] });
+    void fetchAnswer("slow");
+    for (let pollCount = 0; pollCount < 16; pollCount++) {
+      void fetchAnswer("fast");
+      await vi.advanceTimersByTimeAsync(durationMs / 4);
+    }
+    expect(answers).toHaveLength(17);
+    expect(answers).toEqual([...answers].sort((left, right) => left.position - right.position));
   });
 
   test("delays no error of another log", async () => {

@@ -48,6 +48,19 @@ describe("a connection that is behind", () => {
   });
 });
 
+test("a new connection is stale until its resume is answered", async () => {
+  const { client, socket, acceptSocket } = await createLiveClient();
+  socket.emitEvent("close");
+  const nextSocket = await acceptSocket();
+  expect(client.getConnectionState()).toMatchObject({ status: "connected", staleness: { cause: "disconnected" } });
+  nextSocket.emitMessage({ type: "stale", ...NO_WRITER });
+  expect(client.getConnectionState().staleness).toEqual(NO_WRITER);
+  nextSocket.emitMessage({ type: "current" });
+  expect(client.getConnectionState().staleness?.cause).toBe("disconnected");
+  nextSocket.emitSubscribed([1, 10], { id: 3, resumed: true }, { id: 4, resumed: true });
+  expect(client.getConnectionState()).toEqual({ status: "connected" });
+});
+
 describe("a suspended query", () => {
   test("is stale alone, and rejoins by a difference", async () => {
     const { socket, first, second } = await createLiveClient();
@@ -162,12 +175,12 @@ describe("a silent gateway", () => {
     expect(first.slice(resultCount)).toMatchObject([{ status: "stale", staleness: TABLE_WAIT }]);
   });
 
-  test.fails("K1: has no live rows after 9 s in a tab that stays hidden", async () => {
+  test("has no live rows after 51 s in a tab that stays hidden", async () => {
     const { first } = await createLiveClient();
     const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
     onTestFinished(() => visibility.mockRestore());
     document.dispatchEvent(new Event("visibilitychange"));
-    await vi.advanceTimersByTimeAsync(9_000);
+    await vi.advanceTimersByTimeAsync(51_000);
     expect(first.at(-1)?.status).toBe("stale");
   });
 

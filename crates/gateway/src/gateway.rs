@@ -58,7 +58,7 @@ pub struct Gateway<Transport> {
     transport: Transport,
     services: Services,
     context: Option<LogContext>,
-    /// Present while a gateway whose log has a writer awaits its first round trip. It is not ready meanwhile, since it
+    /// Present while a starting gateway whose log has a writer awaits its first round trip. It is not ready meanwhile, since it
     /// would report current rows as stale.
     first_round_trip_deadline: Option<Instant>,
     log_succession: LogSuccession,
@@ -353,7 +353,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.context = None;
         }
         if self.context.is_none() && context.has_writer {
-            self.first_round_trip_deadline = Some(self.services.now + STALENESS_THRESHOLD);
+            // A gateway that has served another log stays ready, since all gateways change their log together.
+            let is_starting = self.services.catalog.is_none();
+            self.first_round_trip_deadline = is_starting.then(|| self.services.now + STALENESS_THRESHOLD);
             let probe = self.services.freshness.create_probe(self.services.now);
             environment.send_message(link, ViewRequest::Probe(probe).into());
         }

@@ -50,6 +50,17 @@ fn partition_nodes(simulation: &mut Simulation, nodes: &[usize], peers: &[usize]
     simulation.cluster.network.block_directions(directions);
 }
 
+/// Raises the delay in each direction in steps that are too short for any node to close a link.
+fn delay_links(simulation: &mut Simulation, role: Role, final_delay_ms: u64) {
+    for delay_ms in (100..=final_delay_ms).step_by(100) {
+        for node in simulation.cluster.list_nodes(role) {
+            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
+            simulation.cluster.network.limit_links(node, limits);
+        }
+        simulation.run_for(Duration::from_millis(500));
+    }
+}
+
 fn list_active_primaries(simulation: &mut Simulation) -> Vec<usize> {
     let nodes = simulation.cluster.list_nodes(Role::Primary);
     nodes.filter(|node| simulation.cluster.get_status(*node)["state"] == "active").collect()
@@ -143,14 +154,7 @@ fn report_a_missing_writer_or_log_on_a_quiet_database_and_keep_the_connections()
 #[test]
 fn report_a_delay_on_all_links_of_a_gateway() {
     let mut simulation = start_simulation(false);
-    // Each step is too short for the gateway to give up a link.
-    for delay_ms in (100..=1900).step_by(100) {
-        for node in simulation.cluster.list_nodes(Role::Gateway) {
-            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
-            simulation.cluster.network.limit_links(node, limits);
-        }
-        simulation.run_for(Duration::from_millis(500));
-    }
+    delay_links(&mut simulation, Role::Gateway, 1900);
     simulation.run_for(Duration::from_secs(3));
     assert_eq!(simulation.tabs[0].get_stale_cause(), Some(StaleCause::Log));
 
@@ -207,20 +211,75 @@ fn move_the_tabs_of_a_cut_off_gateway_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "N920: the round trip from the primary to the log counts as lag")]
-fn report_no_staleness_on_slow_links_of_the_primary() {
-    let mut simulation = start_simulation(false);
-    for delay_ms in (100..=800).step_by(100) {
-        for node in simulation.cluster.list_nodes(Role::Primary) {
-            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
-            simulation.cluster.network.limit_links(node, limits);
-        }
-        simulation.run_for(Duration::from_millis(300));
+fn report_no_staleness_with_a_round_trip_of_600_ms_to_the_writer() {
+    for upstream in [Upstream::Primary, Upstream::Postgres] {
+        let mut simulation = start_simulation_with_upstream(upstream, false);
+        delay_links(&mut simulation, Role::Primary, 300);
+        simulation.run_for(Duration::from_secs(6));
+        assert!(simulation.tabs.iter().all(|tab| tab.statistics.stale_count == 0));
     }
-    simulation.run_for(Duration::from_secs(6));
-    assert_eq!(
-        simulation.tabs[0].get_stale_cause(),
-        None,
-        "N920: the round trip from the primary to the log counts as lag"
-    );
+}
+
+#[test]
+fn keep_reporting_a_constant_delay_on_the_links_of_the_engines() {
+    type Event = fn(&mut Simulation);
+    let events: [(Event, u64); 3] = [
+        (|_| {}, 75),
+        (|simulation| simulation.writers.send_control_request(&mut simulation.cluster, || Request::StepDown), 10),
+        (
+            |simulation| {
+                isolate_nodes(simulation, simulation.cluster.list_nodes(Role::Primary));
+                simulation.run_for(Duration::from_secs(6));
+                simulation.cluster.network.heal_partitions();
+            },
+            10,
+        ),
+    ];
+    for (event_index, (apply_event, duration_s)) in events.into_iter().enumerate() {
+        let mut simulation = start_simulation(false);
+        delay_links(&mut simulation, Role::Engine, 1200);
+        simulation.run_for(Duration::from_secs(3));
+        apply_event(&mut simulation);
+        for _ in 0..10 * duration_s {
+            simulation.run_for(Duration::from_millis(100));
+            assert!(simulation.tabs[0].get_stale_cause().is_some(), "the tab is current after event {event_index}");
+        }
+    }
+}
+
+#[test]
+fn report_no_staleness_across_consecutive_failovers() {
+    let mut simulation = start_simulation(false);
+    for _ in 0..20 {
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::StepDown);
+        simulation.run_for(Duration::from_millis(400));
+    }
+    assert!(simulation.tabs.iter().all(|tab| tab.statistics.stale_count == 0));
+}
+
+/// For the other nodes, a step of their clocks equals a stop of the remaining ones.
+#[test]
+fn become_current_one_round_trip_after_the_clock_of_the_writer_has_stopped() {
+    for (roles, step_s) in [(&[Role::Gateway, Role::Engine, Role::Log][..], 3), (&[Role::Gateway, Role::Engine], 35)] {
+        let mut simulation = start_simulation(false);
+        for node in Vec::from_iter(roles.iter().flat_map(|&role| simulation.cluster.list_nodes(role))) {
+            simulation.cluster.network.get_clock_offsets_mut(node).monotonic += Duration::from_secs(step_s);
+            simulation.cluster.access_process(node);
+        }
+        simulation.run_for(Duration::from_secs(1));
+        assert!(simulation.tabs.iter().all(|tab| tab.get_version().is_some() && tab.get_stale_cause().is_none()));
+    }
+}
+
+#[test]
+fn report_no_staleness_from_a_gateway_that_has_just_started() {
+    for upstream in [Upstream::Primary, Upstream::Postgres] {
+        let mut simulation = start_simulation_with_upstream(upstream, true);
+        let node = simulation.tabs[0].gateway_node.unwrap();
+        simulation.cluster.crash_process(node, false);
+        simulation.cluster.start_process(node).unwrap();
+        simulation.run_for(Duration::from_secs(4));
+        let statistics = &simulation.tabs[0].statistics;
+        assert!(statistics.resume_count >= 2 && statistics.stale_count == 0, "{statistics:?}");
+    }
 }

@@ -26,14 +26,18 @@ fn open_subscriptions(simulation: &mut Simulation, user_id: i64, subscriptions: 
     id
 }
 
+/// Returns the newest message that is no report of staleness.
 fn wait_for_message(simulation: &mut Simulation, id: ConnectionId) -> Value {
     let (node, mut message) = (simulation.cluster.choose_node(Role::Gateway), None);
     simulation.run_until_satisfied(|simulation| {
         let Some((Process::Gateway(gateway), _)) = simulation.cluster.access_process(node) else { unreachable!() };
-        message = gateway.get_transport_mut().get_socket_mut(id).messages.pop();
+        let messages = &mut gateway.get_transport_mut().get_socket_mut(id).messages;
+        message = std::iter::from_fn(|| messages.pop())
+            .map(|text| serde_json::from_slice::<Value>(&text).unwrap())
+            .find(|message| message["type"] != "stale" && message["type"] != "current");
         message.is_none().then(|| "no message has arrived".to_owned())
     });
-    serde_json::from_slice(&message.unwrap()).unwrap()
+    message.unwrap()
 }
 
 #[test]

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
 
 use super::catch_up::CatchUp;
@@ -43,6 +44,10 @@ impl Connection {
         if self.blocked_since.is_some() || !self.pending_groups.is_empty() {
             services.engines.subjects.check_held_bytes(self.id, &services.config)?;
         }
+        let group_count = self.pending_groups.len();
+        if group_count > 0 {
+            self.watch_lag(services);
+        }
         // Also while blocked: a guard whose denial is discarded has to notice later ones.
         self.refetch_rewound_cursors(services);
         if self.blocked_since.is_some() {
@@ -59,9 +64,13 @@ impl Connection {
             self.bind_waiting_requests(services);
             self.answer_syncs(services);
             if !self.take_step(services)? {
-                return Ok(());
+                break;
             }
         }
+        if self.lag.is_reported() && self.pending_groups.len() < group_count {
+            self.refresh_staleness(services);
+        }
+        Ok(())
     }
 
     fn announce_gaps(&mut self, services: &mut Services) {
@@ -93,8 +102,8 @@ impl Connection {
             active.is_none_or(|range| range.next_change.is_some_and(|version| version.max(range.lower) > range.upper)),
         );
         self.lag.has_empty_range = active.is_some_and(|range| range.next_change.is_some() && range.upper < range.lower);
-        if active.is_none() || self.lag.has_empty_range || (self.accepts_suspension && !self.pending_groups.is_empty())
-        {
+        self.lag.has_unsent_change = active.is_some_and(|range| range.next_change.is_some_and(|it| it <= range.upper));
+        if active.is_none() || self.lag.has_empty_range {
             self.watch_lag(services);
         }
         let Some(active) = active else { return Ok(false) };
@@ -130,7 +139,7 @@ impl Connection {
         });
     }
 
-    /// Answers a `subscribe` at the lowest possible version, at which its first results usually need no merge.
+    /// Answers a `subscribe` at the lowest possible version that is not stale, at which its first results usually need no merge.
     /// Otherwise waits, and may lower `version_limit` to let the group catch up.
     fn try_answer_group(
         &mut self,
@@ -184,7 +193,16 @@ impl Connection {
                 group.lowest_version = version;
             }
         }
-        let version = services.skip_discarded(services.engines.raise_above_gaps(cursors, version));
+        let version = services.skip_discarded(services.engines.raise_above_gaps(cursors.clone(), version));
+        // After a wait, the lowest version can be stale. It is raised once, since merges for it may take several polls.
+        let is_stale = |version| services.freshness.is_behind(Some(version), STALENESS_THRESHOLD, services.now);
+        if range.upper != VERSION_MAX && group.lowest_version == Version::INITIAL && is_stale(version) {
+            let upper = services.engines.lower_below_gaps(cursors, range.upper.min(active.upper).min(*version_limit));
+            if !is_stale(upper) {
+                group.lowest_version = upper;
+                return Ok(true);
+            }
+        }
         // If every view has failed, there is no frontier and no result.
         if range.upper != VERSION_MAX
             && group.subscriptions.iter().any(Subscription::has_guard)
@@ -264,7 +282,7 @@ impl Connection {
         self.active_subscriptions.append(&mut group.subscriptions);
         self.version = Some(version);
         self.previous_version = None;
-        self.report_initial_staleness(services);
+        self.report_version_age(services, version);
         Ok(append_results(
             services,
             self.id,
@@ -334,6 +352,7 @@ impl Connection {
         self.version = Some(version);
         self.next_update_at = services.now + services.config.get_update_interval();
         self.reset_at = None;
+        self.report_version_age(services, version);
         self.schedule_empty_update(services.now);
         Ok(append_results(services, self.id, ResultsMessage::Update, &mut self.active_subscriptions, version)?)
     }

@@ -168,7 +168,7 @@ impl PendingGroup {
     }
 
     /// Returns whether a lower version has every commit from before the request, so that the log has lost `resume_version`. The
-    /// margin covers the unknown transit time of attestations.
+    /// margin covers a version that a client has seen before its writer has learned of the commit.
     fn is_resume_version_lost(&self, services: &Services) -> bool {
         self.find_unreached_version(services).is_some()
             && services.freshness.get_current_time(services.engines.get_highest_frontier())

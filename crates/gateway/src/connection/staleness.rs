@@ -28,6 +28,8 @@ pub(super) struct Lag {
     pub has_empty_range: bool,
     /// The version at which the connection waits for a pending group, although its frontiers may be higher.
     pub version_limit: Option<Version>,
+    /// Whether a change at or below the frontiers is unsent, because of pacing or a gap.
+    pub has_unsent_change: bool,
     /// The cause that the client was told last.
     reported_cause: Option<StaleCause>,
     /// Whether the connection is in `Services::watched_connections`.
@@ -35,6 +37,10 @@ pub(super) struct Lag {
 }
 
 impl Lag {
+    pub fn is_reported(&self) -> bool {
+        self.reported_cause.is_some()
+    }
+
     pub fn is_at_least(&self, threshold: Duration, services: &Services) -> bool {
         self.detached_since.is_some_and(|since| since + threshold <= services.now)
             || services.freshness.is_behind(self.frontier, threshold, services.now)
@@ -88,7 +94,7 @@ impl Connection {
             // The connection holds its fetch answers until the last one has arrived.
             services.engines.subjects.check_held_bytes(self.id, &services.config)?;
         }
-        let has_pending_groups = self.accepts_suspension && !self.pending_groups.is_empty();
+        let has_pending_groups = !self.pending_groups.is_empty();
         let is_unchecked = was_watched && self.blocked_since.is_some();
         let is_limited = self.lag.version_limit.is_some();
         if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked || is_limited {
@@ -97,29 +103,46 @@ impl Connection {
         Ok(self.lag.reported_cause.or_else(|| self.pending_groups.iter().find_map(|group| group.suspension)))
     }
 
-    /// Precedes `subscribed`, so that a client never shows old first results as current.
-    pub(super) fn report_initial_staleness(&mut self, services: &mut Services) {
-        if self.lag.reported_cause.is_none() {
-            self.lag.measure_frontier(&self.active_subscriptions, services);
-            self.report_staleness(services);
-            if self.lag.reported_cause.is_some() {
-                self.watch_lag(services);
-            }
+    /// Precedes every message with results at `version`, so that a client never shows old rows as current.
+    pub(super) fn report_version_age(&mut self, services: &mut Services, version: Version) {
+        if self.lag.reported_cause.is_none()
+            && let Some(cause) = services.find_staleness(Some(version))
+        {
+            self.report_cause(services, Some(cause));
         }
+    }
+
+    /// Reports a change of staleness between two periodic checks.
+    pub(super) fn refresh_staleness(&mut self, services: &mut Services) {
+        self.lag.measure_frontier(&self.active_subscriptions, services);
+        self.report_staleness(services);
     }
 
     fn report_staleness(&mut self, services: &mut Services) {
         let threshold = if self.lag.reported_cause.is_some() { LAG_THRESHOLD } else { STALENESS_THRESHOLD };
-        let table_wait = self.active_subscriptions.iter().find_map(Subscription::get_table_wait);
-        let cause = match table_wait {
-            Some(_) => Some(StaleCause::Table),
-            None if self.lag.is_at_least(threshold, services) => Some(services.find_stale_cause()),
-            // The rows of a detached cursor are still those that were reported as stale.
-            None => self.lag.reported_cause.filter(|_| self.lag.detached_since.is_some()),
+        // The frontiers say nothing about the rows that a client holds, or lacks, until its request is answered.
+        let is_answer_overdue = self.pending_groups.iter().any(|group| group.is_overdue(threshold, services.now));
+        // The client's rows are then still those that were reported as stale.
+        let is_update_awaited = self.lag.detached_since.is_some()
+            || (self.lag.has_unsent_change && services.freshness.is_behind(self.version, threshold, services.now));
+        let cause = match is_answer_overdue || self.lag.is_at_least(threshold, services) {
+            true => Some(services.find_stale_cause()),
+            false => self.lag.reported_cause.filter(|_| is_update_awaited),
         };
+        self.report_cause(services, cause);
+    }
+
+    /// Tells the client of `cause`, unless it knows it. A waiting table replaces any `cause`, `None` included.
+    fn report_cause(&mut self, services: &mut Services, cause: Option<StaleCause>) {
+        let delaying_groups = self.pending_groups.iter().filter(|group| cause.is_some() && group.suspension.is_none());
+        let pending_subscriptions = delaying_groups.flat_map(|group| &group.subscriptions);
+        let table_wait =
+            self.active_subscriptions.iter().chain(pending_subscriptions).find_map(Subscription::get_table_wait);
+        let cause = table_wait.map(|_| StaleCause::Table).or(cause);
         if std::mem::replace(&mut self.lag.reported_cause, cause) != cause {
             let staleness = table_wait.cloned().or(cause.map(Staleness::from));
             services.output.append_message(&staleness.map_or(ServerMessage::Current, ServerMessage::Stale));
+            self.watch_lag(services);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! answered: at the connection's version, once its view and its guard can be read there. So suspension adds no way to
 //! choose a version, and costs no fetch.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::STALENESS_THRESHOLD;
@@ -36,8 +36,7 @@ impl Connection {
     /// whether there were any.
     pub(super) fn suspend_lagging_subscriptions(&mut self, services: &mut Services) -> bool {
         let Services { engines, freshness, now, .. } = &*services;
-        let is_overdue =
-            |group: &PendingGroup| group.suspension.is_none() && group.requested_at + LAG_THRESHOLD <= *now;
+        let is_overdue = |group: &PendingGroup| group.is_overdue(LAG_THRESHOLD, *now);
         let is_active_lagging = self.lag.is_at_least(LAG_THRESHOLD, services);
         if !self.accepts_suspension
             || !(is_active_lagging || self.pending_groups.iter().any(is_overdue))
@@ -51,10 +50,12 @@ impl Connection {
         if is_active_lagging && self.iter_subscriptions().any(is_current) {
             subscriptions.extend(self.active_subscriptions.extract_if(.., |subscription| !is_current(subscription)));
         }
+        // An overdue group would make the active subscriptions stale.
+        let has_active = !self.active_subscriptions.is_empty();
         for group in &mut self.pending_groups {
             // A client requests nothing else until its resume is answered, so a resume can delay unknown subscriptions.
             let is_resume = !group.token_versions.is_empty();
-            if is_overdue(group) && (is_resume || group.subscriptions.iter().any(is_current)) {
+            if is_overdue(group) && (is_resume || has_active || group.subscriptions.iter().any(is_current)) {
                 subscriptions.extend(group.subscriptions.extract_if(.., |subscription| !is_current(subscription)));
             }
         }
@@ -91,6 +92,11 @@ impl Connection {
 }
 
 impl PendingGroup {
+    /// Returns whether the client has waited for `duration` without an answer or a `suspended` message.
+    pub(super) fn is_overdue(&self, duration: Duration, now: Instant) -> bool {
+        self.suspension.is_none() && self.requested_at + duration <= now
+    }
+
     pub(super) fn has_caught_up(&self, services: &Services) -> bool {
         let required_version = services.get_reachable_version(REJOIN_LAG).unwrap_or(Version::INITIAL);
         self.subscriptions.iter().all(|it| it.get_frontier(&services.engines) >= Some(required_version))

@@ -1,8 +1,6 @@
 //! Open bugs of the gateway. Each test asserts the correct behavior, and is expected to fail.
 
-use std::time::Duration;
-
-use crate::harness::{Cluster, Table, Upstream};
+use crate::harness::{Cluster, Table};
 
 #[test]
 #[should_panic(expected = "O17: a resume misses a revocation that was undone while the client was offline")]
@@ -21,25 +19,6 @@ fn end_a_subscription_whose_access_was_revoked_and_granted_while_offline() {
         [(Some(1), "forbidden".to_owned())],
         "O17: a resume misses a revocation that was undone while the client was offline"
     );
-}
-
-#[test]
-#[should_panic(expected = "N993: an old update precedes stale after a pause")]
-fn report_staleness_before_the_first_update_after_a_pause() {
-    for tick_offset_ms in [0, 100] {
-        let mut cluster = Cluster::start();
-        let client = cluster.add_client(&[("items", 0)]);
-        cluster.run_for_ms(3000 + tick_offset_ms);
-        cluster.take_transcript(client);
-        cluster.commit_change(0);
-        cluster.network.elapsed += Duration::from_secs(4);
-        cluster.upstream = Upstream::BehindByMs(4000);
-        cluster.run_for_ms(500);
-        let transcript = cluster.take_transcript(client);
-        let [stale_index, update_index] =
-            ["stale", "update"].map(|name| transcript.find(&format!(r#""type":"{name}""#)).expect(&transcript));
-        assert!(stale_index < update_index, "N993: an old update precedes stale after a pause");
-    }
 }
 
 #[test]

@@ -206,3 +206,68 @@ fn report_a_view_that_is_withheld_from_its_first_result_on() {
     assert_eq!(cluster.clients[reader].staleness_changes, [Some(StaleCause::Query)]);
     assert_eq!(cluster.clients[bystander].staleness_changes, []);
 }
+
+#[test]
+fn report_staleness_before_the_first_update_after_a_pause() {
+    for tick_offset_ms in [0, 100] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.run_for_ms(3000 + tick_offset_ms);
+        cluster.take_transcript(client);
+        cluster.commit_change(0);
+        cluster.network.elapsed += Duration::from_secs(4);
+        cluster.upstream = Upstream::BehindByMs(4000);
+        cluster.run_for_ms(500);
+        let transcript = cluster.take_transcript(client);
+        let [stale_index, update_index] =
+            ["stale", "update"].map(|name| transcript.find(&format!(r#""type":"{name}""#)).expect(&transcript));
+        assert!(stale_index < update_index, "an old update precedes stale after a pause");
+    }
+}
+
+#[test]
+fn count_a_suspension_of_the_machine_as_lag() {
+    let mut cluster = Cluster::start();
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    let client = cluster.add_client(&[("items", 0)]);
+    assert!(cluster.run_query("private_items", 0).is_ok());
+    cluster.upstream = Upstream::NoWriter;
+    cluster.network.suspended_duration = Duration::from_secs(45);
+    assert_eq!(cluster.run_query("private_items", 0).unwrap_err().code, "unavailable");
+    cluster.upstream = Upstream::Reached;
+    cluster.run_for_ms(300);
+    assert!(matches!(cluster.clients[client].staleness_changes[..], [Some(_), .., None]));
+    assert!(cluster.run_query("private_items", 0).is_ok());
+}
+
+#[test]
+fn report_a_resume_or_first_result_that_waits() {
+    let mut cluster = Cluster::start();
+    let [resuming, active] = [0, 1].map(|list_id| cluster.add_client(&[("items", list_id)]));
+    let active_suspending = cluster.add_suspending_client(&[("items", 1)]);
+    cluster.disconnect_client(resuming);
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(5)));
+    cluster.commit_change(0);
+    cluster.connect_client(resuming);
+    let stale_clients =
+        [resuming, active, cluster.add_client(&[("items", 0)]), cluster.add_suspending_client(&[("items", 0)])];
+    for client in [active, active_suspending] {
+        cluster.subscribe_views(client, &[("items", 0)]);
+    }
+    cluster.run_for_ms(2300);
+    for client in stale_clients {
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query)], "client {client}");
+    }
+    assert_eq!(cluster.clients[active_suspending].suspensions, [(2, StaleCause::Query)]);
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"][0]["connection_count"], 5);
+
+    while cluster.clients[resuming].version.is_none() {
+        assert_eq!(cluster.clients[resuming].staleness_changes, [Some(StaleCause::Query)]);
+        cluster.run_for_ms(1);
+    }
+    assert_eq!(cluster.clients[resuming].staleness_changes, [Some(StaleCause::Query), None]);
+    cluster.run_for_ms(5500);
+    stale_clients.into_iter().chain([active_suspending]).for_each(|client| cluster.assert_current(client));
+    assert_eq!(cluster.clients[active_suspending].staleness_changes, []);
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"], json!([]));
+}

@@ -94,7 +94,7 @@ fn answer_no_first_result_resume_or_one_shot_query_of_a_waiting_table() {
     }
     assert_eq!(cluster.take_transcript(waiting_client), "");
     expect![[r#"unavailable: the result was not available within 30s, because table "members" is unavailable: it is being copied again"#]].assert_eq(&cluster.run_query("private_items", 0).unwrap_err().to_string());
-    expect![[r#"[{"cause":"table","connection_count":2,"message":"table \"members\" is unavailable: it is being copied again"}]"#]].assert_eq(&cluster.gateway.get_status(&cluster.network)["staleness"].to_string());
+    expect![[r#"[{"cause":"table","connection_count":3,"message":"table \"members\" is unavailable: it is being copied again"}]"#]].assert_eq(&cluster.gateway.get_status(&cluster.network)["staleness"].to_string());
 
     cluster.log.set_waiting_table(None);
     cluster.run_for_ms(300);

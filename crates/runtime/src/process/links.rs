@@ -1,8 +1,9 @@
 //! The `Environment` of a real process: its clocks and its table of links.
 
+use std::cell::RefCell;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use livejoin_cluster::{Environment, Keepalive, LinkId};
 use livejoin_protocol::{Address, Message};
@@ -10,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::clock::{SuspensionClock, read_clock_offsets};
 use super::keepalive::KeepaliveThread;
 use super::link_threads::{LinkInput, LinkThreads, Outbox};
 use crate::metrics::RuntimeMetrics;
@@ -40,6 +42,7 @@ pub(super) struct LinkTable {
     next_link_id: u64,
     authenticator: Authenticator,
     keepalive_thread: Option<KeepaliveThread>,
+    suspension_clock: RefCell<SuspensionClock>,
 }
 
 impl LinkTable {
@@ -56,6 +59,7 @@ impl LinkTable {
             next_link_id: 0,
             authenticator,
             keepalive_thread: None,
+            suspension_clock: SuspensionClock::new(read_clock_offsets()).into(),
         }
     }
 
@@ -128,6 +132,10 @@ impl Environment for LinkTable {
 
     fn get_unix_time_us(&self) -> u64 {
         get_unix_time_us()
+    }
+
+    fn get_suspended_duration(&self) -> Duration {
+        self.suspension_clock.borrow_mut().measure_suspended_duration(read_clock_offsets())
     }
 
     fn open_link(&mut self, address: &Address) -> LinkId {

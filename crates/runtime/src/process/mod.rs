@@ -1,5 +1,6 @@
 //! Runs one `Node` on one thread, with real links, clocks, HTTP endpoints and signals.
 
+mod clock;
 mod driver;
 mod handle;
 mod keepalive;

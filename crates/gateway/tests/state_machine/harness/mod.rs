@@ -31,6 +31,7 @@ pub const ENGINE_COUNT: usize = 3;
 pub struct Network {
     started_at: Instant,
     pub elapsed: Duration,
+    pub suspended_duration: Duration,
     pub links: BTreeMap<LinkId, Link>,
     link_count: u64,
     /// Whether bytes of an incomplete message keep arriving on every link.
@@ -46,6 +47,10 @@ impl Environment for Network {
 
     fn get_unix_time_us(&self) -> u64 {
         self.elapsed.as_micros() as u64
+    }
+
+    fn get_suspended_duration(&self) -> Duration {
+        self.suspended_duration
     }
 
     fn open_link(&mut self, address: &Address) -> LinkId {
@@ -191,6 +196,7 @@ impl Cluster {
             network: Network {
                 started_at: now,
                 elapsed: Duration::ZERO,
+                suspended_duration: Duration::ZERO,
                 links: BTreeMap::new(),
                 link_count: 0,
                 is_receiving: false,
