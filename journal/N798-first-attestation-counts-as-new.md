@@ -6,16 +6,8 @@
 
 **Cause.** The gateway had no earlier sample of the writer's clock, and `held_ms` excludes the time in the engine's socket.
 
-**Fix.** Log servers and engines do have earlier samples. They now follow the writer's clock with the gateway's code, and pass on their estimate of the time in
-queues as `queued_ms`. A node takes its first attestation to be that old, or as old as its own pause, until the delay has not fallen for 1 s.
+**First fix.** Log servers and engines estimated the time in their queues, and passed it on.
 
-**Why it is safe.** An attestation moves no frontier, and the estimate only makes a first one older. A wrong estimate ends with the calibration.
+**Fix.** [Age is now measured by round trips](round-trip-age.md). A starting gateway trusts only the answers to its own probes.
 
-**Rejected.** Ignoring the first second of attestations, which would make every started gateway stale. Adding the estimate to `held_ms`: after a step of a clock,
-running gateways would take it for the fastest sample, and report a delay for a minute.
-
-**Tests.** `keep_the_age_of_a_queued_attestation_after_a_start` and the five tests after it in `crates/gateway`;
-`report_the_queue_time_of_a_first_attestation_after_a_pause` in `crates/reader`. Five runs with a paused engine on real processes did not show the bug before
-the fix, since the engine had read its backlog before its first answer.
-
-**Cost.** One field in the link protocol. A gateway that starts within about 1 s after the end of an outage of the writer can be `stale` for 1 s.
+**Test.** `answer_no_probe_from_an_earlier_request` in `crates/protocol`.

@@ -7,9 +7,10 @@
 **Cause.** Until 1 s of calibration has passed, an epoch is assumed to have begun at the last attestation of the previous one. No epoch lasted
 that long, so the gaps between epochs accumulated as delay.
 
-**Fix.** A new epoch continues the unfinished calibration of the previous one.
+**First fix.** A new epoch continues the unfinished calibration of the previous one.
 
-**Not fixed.** An epoch with a single attestation shows nothing about a backlog, and adds nothing to the calibration. A series of epochs shorter
-than about 0.2 s still accumulates lag. That was not reproduced on real processes.
+Epochs with a single attestation still accumulated lag.
 
-**Tests.** `calibrate_the_clock_across_short_epochs` and the expected failure `calibrate_the_clock_across_epochs_with_one_attestation` in `crates/gateway`.
+**Fix.** [Age is now measured by round trips](round-trip-age.md), which need no calibration.
+
+**Test.** `report_no_staleness_across_consecutive_failovers` in `crates/simulation`.

@@ -8,13 +8,10 @@
 **Cause.** The gateway measured the offset of the writer's clock again only after its own pause or in a new epoch. Otherwise the old offset
 applied until attestations had arrived for 60 s.
 
-**Fix.** A calibration also starts after 5 s without an attestation, [if a log server had none either](N851-delay-adopted-as-an-offset.md).
+**First fix.** A calibration also starts after 5 s without an attestation, [if a log server had none either](N851-delay-adopted-as-an-offset.md).
 
-**Cost.** After such an interval, a backlog that is relayed for 1 s at less than 1.1 times the writer's rate passes for a step, as after the gateway's own pause.
+A step of 2 to 5 s remained, since its attestations arrive exactly as after the start of a constant delay.
 
-**Not fixed.** After a step of 2 to 5 s, results are `stale` for 60 s, although guards work. The attestations arrive exactly as after the start of a
-constant delay on the links, which must be reported. A round trip to the writer was not tried. A longer step that stops the log server's clock too
-is [N990](N990-suspended-writer-and-log.md).
+**Fix.** [Age is now measured by round trips](round-trip-age.md), which do not read the writer's clock.
 
-**Tests.** `forget_a_step_of_the_writer_clock`, `report_a_constant_delay_for_the_clock_window` and the expected failure
-`forget_a_short_step_of_the_writer_clock` in `crates/gateway`.
+**Test.** `become_current_one_round_trip_after_the_clock_of_the_writer_has_stopped` in `crates/simulation`.

@@ -7,7 +7,7 @@ A requested failover did the same while the deltas exceeded the link.
 
 **Cause.** 5 s without an attestation, or a new epoch, started a calibration, which took any delay that did not fall for an offset of the writer's clock.
 
-**Fix.** A silence starts a calibration only if a log server has seen it too, as it does when the writer's clock stops. It states that in `resumed_at_ms`.
+**First fix.** A silence starts a calibration only if a log server has seen it too, as it does when the writer's clock stops. It states that in `resumed_at_ms`.
 A gateway also probes its links while it calibrates, and ends the calibration only with an attestation that a round trip shows to have taken less than 1 s on its link.
 
 **Why it is safe.** Both conditions only keep the previous offset for longer, and a probe changes no state of an engine.
@@ -16,11 +16,8 @@ A gateway also probes its links while it calibrates, and ends the calibration on
 
 **Rejected.** Not counting the time in which bytes arrive, which covers neither a failover nor a burst on an engine's link.
 
-**Tests.** `report_a_sudden_delay_behind_the_log_for_the_clock_window` in `crates/gateway` restores the check that the fix of N802 had removed.
-`report_a_delay_on_all_links_of_a_gateway` in `crates/simulation` now includes a failover, and `end_a_calibration_only_on_an_undelayed_link`
-covers the failed attempt.
+That left the engines' links to the log, whose constant delay was adopted after a change of the writer.
 
-**Cost.** One field and two messages in the link protocol. If all links of a gateway have a round trip of 1 s or more, the gap of a failover counts as lag for 60 s.
+**Fix.** [Age is now measured by round trips](round-trip-age.md), so no offset exists.
 
-**Still open.** Engines do not probe their links to the log. A constant delay on all of those is adopted after a change of the writer, or a start or pause of the engine.
-The expected failure is `report_the_delay_on_an_engine_link_after_a_failover` in `crates/gateway`.
+**Test.** `keep_reporting_a_constant_delay_on_the_links_of_the_engines` in `crates/simulation`.

@@ -7,8 +7,6 @@ not `stale`, and an outdated guard can grant access.
 
 **Cause.** After 2 s of silence a gateway accepts a lower epoch, since a restored log grants one. It assumed that this epoch began after its newest attestation.
 
-**Fix.** Such an attestation is at least as old as [the relays' estimate](N798-first-attestation-counts-as-new.md), until a calibration ends.
+**Fix.** [Age is now measured by round trips](round-trip-age.md). An attestation is as old as its probe, whatever its epoch.
 
-**Test.** `keep_the_age_of_a_queued_attestation_of_an_earlier_epoch` in `crates/gateway`.
-
-**Cost.** None.
+**Test.** `ignore_the_answer_to_an_older_or_unsent_probe` in `crates/gateway`.

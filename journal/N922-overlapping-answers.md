@@ -6,7 +6,9 @@
 
 **Cause.** A request names the highest version that the client had seen when it was sent.
 
-**Not fixed.** No fix has been attempted. Repeating the slow request would not end while a faster query is polled. Resolving in the order of the calls would make each
-wait for the slowest one, and an earlier call can have the higher version too.
+**Fix.** A request whose answer is below a resolved one is repeated. That alone would not end while a faster query is polled, so other answers wait for the repetition, and all then resolve
+in version order. A repetition may hang, so they wait at most 2 s, and twice as long for each further one.
 
-**Test.** The expected failure "N922: is not below that of an overlapping call that has already resolved" in `fetch-rows.test.ts`.
+**Rejected.** Resolving in the order of the calls. Each would wait for the slowest one, and an earlier call can have the higher version too.
+
+**Tests.** "is not below that of an overlapping call that has already resolved" and the one after it in `fetch-rows.test.ts`.

@@ -7,10 +7,6 @@ and a deleted member passed the guard.
 
 **Cause.** The gateway used the engine's estimate only for its first attestation, and its calibration took a delay that did not fall for an offset.
 
-**Fix.** A gateway's calibration does not end while the engine reports a delay of 2 s or more. An engine now also notices a step of its own clock in a poll, so that it
-does not report that step for a minute.
+**Fix.** [Age is now measured by round trips](round-trip-age.md), which need no calibration.
 
-**Test.** `keep_a_constant_delay_of_the_engine_after_a_start` in `crates/gateway`.
-
-**Cost.** A [short step of the writer's clock](N802-step-of-the-writer-clock.md) also affects a gateway that starts in the following minute.
-An engine itself can still [adopt such a delay](N851-delay-adopted-as-an-offset.md).
+**Test.** `keep_reporting_a_constant_delay_on_the_links_of_the_engines` in `crates/simulation`.

@@ -8,7 +8,6 @@ current results were `stale`, and after the longer suspension guarded queries go
 **Cause.** Since that fix, engines and gateways calibrate after a silence only if a log server has measured it too. This one's clock had stopped as well, so the
 attestations arrive exactly as after the start of a constant delay on the engine's link, which must be reported.
 
-**Open.** No fix was tried. The fix of N851 stays, since that bug reported old rows as current, and this one only reports current rows as old. If engines probed their links as
-gateways do, any silence of 5 s could start a calibration.
+**Fix.** [Age is now measured by round trips](round-trip-age.md), which read neither clock.
 
-**Test.** The expected failure `forget_a_common_step_of_the_writer_and_log_clocks` in `crates/gateway`.
+**Test.** `become_current_one_round_trip_after_the_clock_of_the_writer_has_stopped` in `crates/simulation`.

@@ -8,6 +8,6 @@ backlog. About 6 s later tabs got `current`, although every update was 4 to 5.5 
 **Cause.** The log server reports the silence, which starts the engine's calibration. An engine does not probe its link, so it takes the constant delay for a step of the
 writer's clock, and the gateway follows.
 
-**Open.** No fix was tried. It is a further trigger of what remains of N851, and needs probes on the engines' links.
+**Fix.** [Age is now measured by round trips](round-trip-age.md), so an engine estimates nothing.
 
-**Test.** The expected failure `report_the_delay_on_an_engine_link_after_a_silence_of_the_writer` in `crates/gateway`.
+**Test.** `keep_reporting_a_constant_delay_on_the_links_of_the_engines` in `crates/simulation`.

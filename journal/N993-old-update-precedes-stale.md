@@ -7,6 +7,9 @@
 
 **Cause.** By the code, the gateway checks the lag on every second tick. The first tick after a pause can skip that check, and the queued updates are then sent.
 
-**Open.** No fix was tried. The gateway could also check on a tick that follows a pause. Two variants of the pause did not reproduce it in the simulation.
+**Fix.** A version's age is compared when its `update` or `subscribed` is written. A first result whose lowest possible version has become stale while it waited is answered at
+a current one, if its views have reached that.
 
-**Test.** The expected failure `report_staleness_before_the_first_update_after_a_pause` in `crates/gateway`.
+**Test.** `report_staleness_before_the_first_update_after_a_pause` in `crates/gateway`. The simulation checks every such message.
+
+**Cost.** A binary search of at most 300 checkpoints per message.

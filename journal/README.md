@@ -50,6 +50,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The bytes of a rewind's resets](reset-pacing.md)
 - [Result rows in the gateway](gateway-result-cache.md)
 - [Staleness, suspension and leaving a gateway](freshness.md)
+- [Measuring age by round trips](round-trip-age.md)
 - [The TypeScript client](typescript-client.md)
 - [The demo's web page](demo-page.md)
 
@@ -213,7 +214,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | C3 | fixed | [two tests of schema changes failed now and then](C3-schema-change-tests.md) |
 | C4 | fixed | [sources depose each other in a reload test](C4-sources-depose-each-other-in-a-test.md) |
 | C5 | **partly fixed** | [the loss of an engine delays tabs on healthy engines](C5-takeover-delays-healthy-engines.md) |
-| K1 | **partly fixed** | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
+| K1 | limit | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
 | K2 | fixed | [drains time out in a rolling restart of engines](K2-drain-timeout.md) |
 | K3 | **partly fixed** | [one engine fails beside a healthy replica](K3-failure-beside-a-healthy-replica.md) |
 | K4 | **open** | [whole resets miss the 2 s limit on a slow link](K4-whole-resets.md) |
@@ -495,17 +496,19 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | fixed | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
 | N800 | fixed | [a deposed primary attested old rows](N800-deposed-primary-attests-old-rows.md) |
-| N851 | **partly fixed** | [a delay on a link was adopted as a clock offset](N851-delay-adopted-as-an-offset.md) |
-| N920 | **open** | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
+| N851 | fixed | [a delay on a link was adopted as a clock offset](N851-delay-adopted-as-an-offset.md) |
+| N920 | limit | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
 | N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
-| N922 | **open** | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
+| N922 | fixed | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
 | N941 | no longer applies | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
-| N801 | **partly fixed** | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
-| N802 | **partly fixed** | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
-| N990 | **open** | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
-| N991 | **open** | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
-| N993 | **open** | [after a pause, an old update can precede `stale`](N993-old-update-precedes-stale.md) |
+| N801 | fixed | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
+| N802 | fixed | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
+| N990 | fixed | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
+| N991 | fixed | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
+| N993 | fixed | [after a pause, an old update can precede `stale`](N993-old-update-precedes-stale.md) |
+| E2 | fixed | [a constant delay was forgotten after a minute](E2-constant-delay.md) |
+| V1 | fixed | [a tab was live while its resume waited](V1-live-while-a-resume-waits.md) |
 | N1002 | **open** | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
 | N992 | **open** | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
 | N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |

@@ -15,7 +15,7 @@ Silence proves nothing, because a quiet database is silent too. So some node has
 | Empty records on a timer | Not built. Each costs an fsync on every log server and an update of every quiet tab, and a timer would then move frontiers |
 | The writer's wall clock in heartbeats | Not built. A skew of 2 s makes every tab stale, or hides a stall |
 | An age, to which each relay adds the time for which it held the statement | Needs no clock, but misses the time on links. A gateway behind a congested link would see old statements as new |
-| The age, and the writer's monotonic clock | Chosen |
+| The age, and the writer's monotonic clock | Chosen, and later replaced by [round trips](round-trip-age.md) |
 
 The attestation rides in the heartbeats and batches that exist anyway, so it adds no message. A gateway keeps the fastest attestation of
 the last minute as the offset between the two clocks, as LEDBAT does for its base delay. The age covers a gateway that has just started.
