@@ -30,6 +30,18 @@ link, id, lane, head, gaps and frontier.
 `LinkHealth` derives every silence timeout from one round trip of 1 s. Lag stays with each role, since a reader compares record indexes and a gateway frontiers.
 Two values changed: a log server waits 5 s for a peer's handshake instead of 2 s, and a gateway reconnects after 100 ms instead of 150 ms.
 
+## Speed
+
+Three alternating pairs of `livejoin bench --scale 0.01 --history-scale 0.05 --duration 10 --fault 4s:kill:engine`, with seeds 1 to 3, ran development builds on four cores
+of a shared machine. The builds also differ by unrelated commits, so this excludes only a large regression. Every result was right. A takeover at the peak was not measured.
+
+| | Before | After |
+| --- | --- | --- |
+| Engine cores | 0.40, 0.40, 0.37 | 0.37, 0.36, 0.34 |
+| Gateway cores | 0.18, 0.19, 0.17 | 0.18, 0.18, 0.16 |
+| Median first result, ms | 4.6, 3.4, 2.4 | 2.6, 2.5, 2.4 |
+| Slowest delivery through the killed engine, ms | 395, 121, 20 | 212, 181, 33 |
+
 ## Expected failures
 
 Fourteen asserted limits and queues. They now run in `crates/simulation/tests/expected_failures`, and assert a delay, a reset or the heap. Most first pass a control without
