@@ -34,3 +34,8 @@ So [N562](N562-plan-depends-on-not-null.md) remains: a migration can still chang
 
 The fingerprint is BLAKE3 instead of XXH3, and still has 64 bits. Matching a given query takes 2^64 attempts, but a pair of colliding queries only 2^32.
 It must be widened before clients can choose both.
+
+**Checks.** Sample bytes of each message would miss the variants that nobody wrote a sample for, so the golden files list layouts that serde-reflection traces. A second
+build in CI would compile the workspace twice, so the mixed cluster there differs only in its ranges. The same test ran with a real second build, which added fields to `Fetch`,
+to the log servers' `Hello` and to gossip, added a log command, and stopped confining single scans. It passed 3 of 3 runs without a reset. Without their version conditions, the
+changed fields and the plan failed the golden tests.

@@ -1,6 +1,8 @@
 //! Runs a `livejoin_cluster::Node` as a process: links, membership, options, signals and the common HTTP endpoints.
 
 mod certificate_verifier;
+#[cfg(test)]
+mod goldens;
 mod http;
 mod membership;
 mod memory;

@@ -34,6 +34,10 @@ impl ClientResult {
         rows
     }
 
+    pub fn list_keys(&self) -> Vec<RowKey> {
+        self.rows.iter().map(|(key, _)| *key).collect()
+    }
+
     pub fn list_rows(&self) -> Rows {
         self.normalize_rows(self.rows.iter().map(|(_, values)| values.clone()).collect())
     }

@@ -6,6 +6,7 @@ mod client;
 mod database;
 mod fairness;
 mod fixture;
+mod goldens;
 mod guards;
 mod lifecycle;
 mod limits;

@@ -16,6 +16,10 @@ fn get_seed_count() -> u64 {
     std::env::var("LIVEJOIN_SEED_COUNT").map_or(16, |count| count.parse().expect("the seed count is a number"))
 }
 
+pub fn get_time_queries() -> String {
+    include_str!("time_queries.sql").replace("SECONDS", "extract(epoch FROM now())::integer")
+}
+
 fn choose_word(words: &str, rng: &mut StdRng) -> String {
     words.split(' ').choose(rng).unwrap().to_owned()
 }
@@ -187,8 +191,7 @@ fn match_the_reference_for_each_query_at_every_version() {
 
 #[test]
 fn match_the_reference_while_the_time_moves() {
-    let application =
-        compile_application(&include_str!("time_queries.sql").replace("SECONDS", "extract(epoch FROM now())::integer"));
+    let application = compile_application(&get_time_queries());
     let queries: Vec<_> = application.list_queries().iter().map(|query| query.name.as_str()).collect();
     for (query, query_number) in queries.iter().zip(0..) {
         let seeds = (0..get_seed_count()).map(|seed| seed * 1000 + query_number);

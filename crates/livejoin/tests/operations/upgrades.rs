@@ -59,6 +59,8 @@ fn upgrade_with_a_rollback_halfway_and_keep_the_cluster_version() {
         let expected_output = Ok(format!("The cluster version is {new_version}.\n"));
         assert_eq!(cluster.run_command("finalize-upgrade").await, expected_output);
         traffic.wait_for_progress().await;
+        replace_nodes(&mut cluster, &mut traffic, &FIRST_NAMES, Release::Next, Signal::KILL).await;
+        assert_eq!(get_cluster_version(&cluster).await, new_version);
         assert_eq!(traffic.get_observations().resets, []);
         drop(traffic);
 

@@ -131,3 +131,16 @@ impl ReplicatedState {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use livejoin_test_goldens::{check_golden_file, trace_layouts};
+
+    use super::*;
+
+    /// Log servers exchange both types as byte strings, and store them.
+    #[test]
+    fn match_the_golden_command_layouts() {
+        check_golden_file("log_commands", |_| trace_layouts![Command, RecordBody, ReplicatedState]);
+    }
+}

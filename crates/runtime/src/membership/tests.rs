@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Member, MemberState, Role};
-use livejoin_protocol::versioning::ProtocolRange;
+use livejoin_protocol::versioning::{ProtocolRange, run_with_version};
+use livejoin_test_goldens::{check_golden_file, format_hex, trace_layouts};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::gossip::Gossip;
+use super::gossip::{Entry, Gossip};
 use super::view::{EngineView, get_sync_interval};
 use super::{Identity, NodeState};
 
@@ -253,4 +254,28 @@ fn spread_a_raised_version_without_losing_a_member() {
         nodes.all(|(node, generation)| get_generation(node) > *generation && node.gossip.compute_digest() == digest)
     });
     assert!(cluster.nodes.iter().all(|node| node.shortest_list_length == 10));
+}
+
+#[test]
+fn match_the_golden_gossip() {
+    check_golden_file("gossip", |version| {
+        let mut lines = run_with_version(version, || {
+            trace_layouts![
+                foca::Header<Identity>,
+                foca::Message<Identity>,
+                Entry,
+                foca::State,
+                NodeState,
+                Role,
+                SocketAddr
+            ]
+        });
+        let [own, peer] = [0, 3].map(|index| SimulatedCluster::new(1).nodes[index].gossip.get_identity().clone());
+        let mut gossip = Gossip::new(own, ProtocolRange { min: version, max: version }, 0);
+        gossip.answer_sync(peer, 0);
+        lines.push(format!("digest {:x}", gossip.compute_digest()));
+        gossip.leave_cluster();
+        lines.push(format!("datagram {}", format_hex(&gossip.poll_datagram().unwrap().1)));
+        lines
+    });
 }

@@ -244,6 +244,7 @@ async fn verify_proof(connection: &mut Connection, expected: blake3::Hash) -> Re
 
 #[cfg(test)]
 mod tests {
+    use livejoin_test_goldens::{check_golden_file, format_hex};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -331,6 +332,24 @@ mod tests {
 
         new.key = [0; 32];
         assert!(matches!(run_handshake(&old, &new).await, [Err(HandshakeError::SecretMismatch), Err(_)]));
+    }
+
+    #[test]
+    fn match_the_golden_hello() {
+        let range = ProtocolRange { min: 12, max: 13 };
+        let hellos = [Purpose::Link, Purpose::MembershipSync, Purpose::Reports].map(|purpose| Hello {
+            range,
+            application_version: Some(2),
+            purpose,
+            requests_encryption: true,
+            nonce: [7; 32],
+        });
+        let format_hello = |hello: &Hello| {
+            let [proof, _] =
+                build_authenticator(LinkEncryption::Never).compute_proofs(hello, hello, &ChannelBinding::default());
+            format!("hello {} proof {proof}", format_hex(&hello.encode()))
+        };
+        check_golden_file("hello", |_| hellos.iter().map(format_hello).collect());
     }
 
     #[tokio::test]
