@@ -4,6 +4,7 @@
 
 mod support;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use futures_util::{SinkExt, StreamExt};
@@ -187,6 +188,63 @@ async fn check_the_normalized_schema_through_a_rewind_and_an_engine_crash() {
     assert!(report["subscription_count"].as_u64() > Some(2_000), "some tabs list their watched issues");
     assert!(report["rewound_commit_count"].as_u64() > Some(0));
     assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+}
+
+#[tokio::test]
+async fn upgrade_a_zone_and_roll_it_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let binary = env!("CARGO_BIN_EXE_livejoin");
+    let script = format!("#!/bin/sh\necho $2 $(ls data/state | grep engine-0) >> starts\nexec {binary} \"$@\"\n");
+    std::fs::write(directory.path().join("next"), script).unwrap();
+    std::fs::set_permissions(directory.path().join("next"), PermissionsExt::from_mode(0o755)).unwrap();
+    let arguments = "--duration=2 --zones=3 --data-dir=data --fault=0s:upgrade:next:zone";
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    let read_starts = || std::fs::read_to_string(directory.path().join("starts")).unwrap();
+    let starts = "--name=log-0 engine-0\n--name=primary-0 engine-0\n--name=engine-0\n--name=gateway-0 engine-0\n";
+    assert_eq!(read_starts(), starts);
+
+    // No node restarts within 10 ms, so the rollback stops the upgrade after its first one.
+    let arguments = format!("--duration=2 --fault=1s:upgrade:next --fault=1010ms:upgrade:{binary}:log-0");
+    let report = run_bench(directory.path(), &arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert_eq!(read_starts(), format!("{starts}--name=log-0 engine-0\n"));
+    assert!(report["faults"][1]["description"].as_str().unwrap().contains("(1 nodes in"));
+}
+
+#[tokio::test]
+async fn multiply_commits_and_churn_during_a_surge() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--duration=3 --fault=1500ms:surge:commits:10:1s --fault=1500ms:surge:churn:30:1s";
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert!((600..850).contains(&report["ack_latency_ms"]["count"].as_u64().unwrap()), "60 commits/s for 2 + 10 s");
+    assert!(report["first_result_ms"]["count"].as_u64() > Some(150), "10 subscriptions/s for 2 + 30 s");
+    assert_eq!(report["faults"][0]["duration_s"], 1.0);
+    assert!(report["message_bytes_per_s"].as_f64() > Some(10_000.0));
+    assert!(
+        report["end_to_end_socket_latency_ms"]["p50"].as_f64().unwrap()
+            <= report["end_to_end_latency_ms"]["p50"].as_f64().unwrap()
+    );
+}
+
+#[tokio::test]
+async fn accept_the_resets_of_a_query_that_a_deploy_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    write_edited_application(&directory.path().join("next"));
+    let report = run_bench(directory.path(), "--duration=4 --fault=0s:deploy:next").await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert!(report["faults"][0]["reset_count"].as_u64() > Some(0));
+    assert!(report["faults"][0]["unchanged_query_latency_max_ms"].as_f64() > Some(0.0));
+}
+
+/// Changes `my_issues` without changing its result, and adds a query that reads a further column.
+fn write_edited_application(directory: &Path) {
+    livejoin_load::write_boards_application(directory, 10_000).unwrap();
+    let queries = std::fs::read_to_string(directory.join("queries.sql")).unwrap();
+    let queries = queries.replace("AND status <> 'done'", "AND status <> 'done' AND priority >= 0")
+        + "-- name: description\nSELECT description FROM issues WHERE team_id = :jwt_team_id AND id = :id;\n";
+    std::fs::write(directory.join("queries.sql"), queries).unwrap();
 }
 
 /// Returns the report of the variant's tenant, after checking that no tenant had a failed check.

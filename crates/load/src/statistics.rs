@@ -1,6 +1,7 @@
 //! The measurements of one session, in a form that merges across workers. Times are in microseconds.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -231,6 +232,14 @@ define_mergeable! {
         latency: Histogram,
         /// The maximum of `latency`, by the index of the subscription's first engine and then of its gateway.
         latency_max_by_path: Vec<Vec<Maximum>>,
+        /// The maximum of `end_to_end_latency` for the queries that no deploy of this phase changes.
+        unchanged_query_latency_max: Maximum,
+        end_to_end_latency: Histogram,
+        first_result_latency: Histogram,
+        /// From the start of the phase until the last disruption ended, or the last delivery or first result came
+        /// more than `DISRUPTION_THRESHOLD_US` after its scheduled arrival.
+        last_delay_end_us: Maximum,
+        unnecessary_reset_count: u64,
         /// As `Statistics::ack_read_latency`.
         ack_latency: Histogram,
         /// From the start of the phase until a subscription's last disruption ended. One sample per affected one.
@@ -254,6 +263,8 @@ define_mergeable! {
         idle_stream_latency: Histogram,
         /// From the commit's scheduled arrival to the delivery.
         end_to_end_latency: Histogram,
+        /// From the same start to the change's arrival in the tab's socket.
+        end_to_end_socket_latency: Histogram,
         /// From the commit's scheduled arrival until the acknowledgement arrives in the writer's socket.
         ack_latency: Histogram,
         /// From the same start until the writer reads the acknowledgement.
@@ -288,14 +299,31 @@ pub struct Schedule {
     pub end_us: u64,
     /// Strictly increasing.
     pub fault_times_us: Vec<u64>,
+    pub query_changes: Vec<QueryChange>,
+}
+
+/// A scheduled deploy's change of one query.
+#[derive(Clone)]
+pub struct QueryChange {
+    pub time_us: u64,
+    pub query_name: String,
 }
 
 impl Schedule {
     /// A window that never starts.
-    pub const UNMEASURED: Self = Self { start_us: u64::MAX, end_us: u64::MAX, fault_times_us: Vec::new() };
+    pub const UNMEASURED: Self =
+        Self { start_us: u64::MAX, end_us: u64::MAX, fault_times_us: Vec::new(), query_changes: Vec::new() };
 
     pub fn is_measured(&self, time_us: u64) -> bool {
         (self.start_us..self.end_us).contains(&time_us)
+    }
+
+    /// Counts the deploys that start within `period_us` and change the query `name`.
+    pub fn count_query_changes(&self, name: &str, period_us: RangeInclusive<u64>) -> usize {
+        self.query_changes
+            .iter()
+            .filter(|change| change.query_name == name && period_us.contains(&change.time_us))
+            .count()
     }
 
     /// Returns the index and the start time of the phase that contains `time_us`.
@@ -317,6 +345,28 @@ impl Recorder {
         let second_index = (time_us.checked_sub(self.schedule.start_us)? / 1_000_000) as usize;
         let phase = get_or_extend(&mut self.statistics.phases, self.schedule.find_phase(time_us).0);
         Some((get_or_extend(&mut self.statistics.seconds, second_index), phase))
+    }
+
+    /// Records that some tab was not current until `end_us`.
+    pub fn record_delay(&mut self, end_us: u64) {
+        let phase_start_us = self.schedule.find_phase(end_us).1;
+        if let Some((_, phase)) = self.get_periods(end_us) {
+            phase.last_delay_end_us.merge(&Maximum(end_us - phase_start_us));
+        }
+    }
+
+    pub fn record_first_result(&mut self, scheduled_time_us: u64, time_us: u64) {
+        if !self.schedule.is_measured(scheduled_time_us) {
+            return;
+        }
+        let latency_us = time_us.saturating_sub(scheduled_time_us);
+        self.statistics.first_result_latency.record_value(latency_us);
+        if let Some((_, phase)) = self.get_periods(time_us) {
+            phase.first_result_latency.record_value(latency_us);
+        }
+        if latency_us > DISRUPTION_THRESHOLD_US {
+            self.record_delay(time_us);
+        }
     }
 
     pub fn record_refusal(&mut self, description: String) {

@@ -46,6 +46,15 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub machines: u16,
 
+    /// Number of simulated zones; machine I is in zone I mod N, and each zone has at least one machine
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    pub zones: u16,
+
+    /// Directory for rehearsing an upgrade: a symbolic link named like a node makes it run the link's target from
+    /// its next restart on, an engine with an empty disk
+    #[arg(long = "upgrade-dir", value_name = "DIR")]
+    pub upgrade_directory: Option<PathBuf>,
+
     /// Extra argument for each log server, such as --log-arg=--retention=10m; repeatable
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     pub log_arg: Vec<OsString>,
@@ -90,12 +99,15 @@ pub struct PlannedNode {
     pub name: String,
     pub role: Role,
     pub machine: String,
+    pub zone: String,
+    /// The node's entry in `--upgrade-dir`, which need not exist.
+    pub upgrade_link: Option<PathBuf>,
     pub data_directory: PathBuf,
     pub http_port: ReservedPort,
     /// Where a gateway accepts clients.
     pub client_port: Option<ReservedPort>,
     pub arguments: Vec<OsString>,
-    /// Secrets that only this node needs.
+    /// The variables that differ between nodes, and secrets that only this one needs.
     pub environment: Vec<(&'static str, String)>,
     link_port: ReservedPort,
 }
@@ -126,7 +138,10 @@ pub fn plan_nodes(options: &ClusterOptions, data_directory: &Path) -> anyhow::Re
 
 fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index: u16) -> anyhow::Result<PlannedNode> {
     let name = format!("{}-{index}", role.get_name());
-    let machine = format!("machine-{}", index % options.machines);
+    let machine_index = index % options.machines.max(options.zones);
+    let machine = format!("machine-{machine_index}");
+    let zone = format!("zone-{}", machine_index % options.zones);
+    let upgrade_link = options.upgrade_directory.as_ref().map(|directory| directory.join(&name));
     let data_directory = data_directory.join(&name);
     let reserve_any_port = || ReservedPort::reserve(0).with_context(|| format!("cannot reserve a port for {name}"));
     let link_port = reserve_any_port()?;
@@ -134,7 +149,7 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
         Role::Primary => options.reserve_api_port(&name, 1 + u32::from(index))?,
         _ => reserve_any_port()?,
     };
-    let (mut client_port, mut environment) = (None, Vec::new());
+    let (mut client_port, mut environment) = (None, vec![("LIVEJOIN_ZONE", zone.clone())]);
     let mut arguments: Vec<OsString> = vec![
         role.get_name().into(),
         format!("--name={name}").into(),
@@ -167,5 +182,17 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
             arguments.push(format!("--client-listen={}", port.get_address()).into());
         }
     }
-    Ok(PlannedNode { name, role, machine, data_directory, http_port, client_port, arguments, environment, link_port })
+    Ok(PlannedNode {
+        name,
+        role,
+        machine,
+        zone,
+        upgrade_link,
+        data_directory,
+        http_port,
+        client_port,
+        arguments,
+        environment,
+        link_port,
+    })
 }

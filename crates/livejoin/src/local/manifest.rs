@@ -28,6 +28,8 @@ pub struct ManifestNode {
     pub name: String,
     pub role: Role,
     pub machine: String,
+    /// Absent in the files of earlier releases.
+    pub zone: Option<String>,
     pub pid: u32,
     pub data_dir: PathBuf,
     pub http_url: String,
@@ -40,6 +42,7 @@ impl Manifest {
             name: node.name.clone(),
             role: node.role,
             machine: node.machine.clone(),
+            zone: Some(node.zone.clone()),
             pid: 0,
             data_dir: node.data_directory.clone(),
             http_url: format_url(&node.http_port),

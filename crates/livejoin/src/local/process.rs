@@ -2,11 +2,12 @@
 
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::Duration;
 
+use livejoin_cluster::Role;
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, watch};
@@ -39,11 +40,12 @@ impl Launcher {
     /// Starts the node again whenever it exits. Returns after a stop request, once the process is gone.
     pub async fn supervise_node(self: Rc<Self>, node_index: usize, node: PlannedNode) {
         let mut child = None;
+        let mut executable = self.executable.clone();
         let mut stop_request = self.stop_request.clone();
         let restart_forever = async {
             loop {
                 let next_start_time = Instant::now() + RESTART_INTERVAL;
-                let outcome = self.run_process(node_index, &node, &mut child).await;
+                let outcome = self.run_process(node_index, &node, &mut executable, &mut child).await;
                 let cause = outcome.as_ref().map_or_else(io::Error::to_string, ExitStatus::to_string);
                 if !outcome.is_ok_and(|status| status.success()) {
                     _ = self.events.send(NodeEvent::Failed { node_index, cause: cause.clone() }).await;
@@ -67,16 +69,18 @@ impl Launcher {
         &self,
         node_index: usize,
         node: &PlannedNode,
+        executable: &mut PathBuf,
         slot: &mut Option<Child>,
     ) -> io::Result<ExitStatus> {
-        let child = slot.insert(self.spawn_process(node)?);
+        apply_pending_upgrade(node, executable)?;
+        let child = slot.insert(self.spawn_process(node, executable)?);
         let pid = child.id().expect("the child has not been waited for");
         _ = self.events.send(NodeEvent::Started { node_index, pid }).await;
         child.wait().await
     }
 
-    fn spawn_process(&self, node: &PlannedNode) -> io::Result<Child> {
-        let mut command = Command::new(&self.executable);
+    fn spawn_process(&self, node: &PlannedNode, executable: &Path) -> io::Result<Child> {
+        let mut command = Command::new(executable);
         command
             .args(&node.arguments)
             .envs(self.environment.iter().chain(&node.environment).cloned())
@@ -95,6 +99,18 @@ impl Launcher {
         unsafe { command.pre_exec(bind_to_supervisor) };
         command.spawn()
     }
+}
+
+/// Consumes the node's link in `--upgrade-dir`, if it has one.
+fn apply_pending_upgrade(node: &PlannedNode, executable: &mut PathBuf) -> io::Result<()> {
+    let Some(link) = node.upgrade_link.as_ref().filter(|link| link.is_symlink()) else { return Ok(()) };
+    *executable = link.canonicalize()?;
+    let has_cache = node.role == Role::Engine && node.data_directory.exists();
+    if has_cache {
+        std::fs::remove_dir_all(&node.data_directory)?;
+    }
+    tracing::info!(is_disk_erased = has_cache, "replacing {} by {}", node.name, executable.display());
+    std::fs::remove_file(link)
 }
 
 async fn stop_process(mut child: Child) {

@@ -1,6 +1,7 @@
 //! The syntax of `--fault`.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -9,13 +10,19 @@ use humantime::parse_duration;
 
 pub const SYNTAX_HELP: &str = "\
 Inject a fault at TIME after the start of the measured window, such as 20s:kill:engine. Repeatable.
-NODE is a node's name, a role (its first node; for `primary` the active one), or `log-leader`.
+NODE is a node's name, a role (its first node; for `primary` the active one), `log-leader`,
+or `zone` (every node of the first zone).
 
   TIME:kill:NODE                      SIGKILL; the supervisor restarts the node
   TIME:terminate:NODE                 SIGTERM
   TIME:erase:NODE                     SIGKILL, and delete the node's data directory
   TIME:pause:NODE:DURATION            SIGSTOP, then SIGCONT
   TIME:rolling-restart[:ROLE]         SIGTERM to each node in turn, once the previous one is ready
+  TIME:upgrade:FILE[:ROLE]            The same, and each node restarts as FILE; engines get empty disks.
+                                      It stops an unfinished earlier upgrade. ROLE may be `zone`
+  TIME:deploy:DIR                     Deploy that application
+  TIME:surge:commits:F:DURATION       Multiply the commit rate by F
+  TIME:surge:churn:F:DURATION         Multiply the rates of new subscriptions and connections by F
   TIME:rewind:DURATION                Discard about that much of the newest commits
   TIME:failover:DURATION              Promote the standby primary, which lags by about that much
   TIME:reconnect                      All tabs reconnect at once
@@ -24,27 +31,71 @@ NODE is a node's name, a role (its first node; for `primary` the active one), or
                                       No engine receives TABLE's streams in that share of the partitions
   TIME:external[:NAME,...]            Mark the time and the nodes of a fault that you inject yourself";
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SurgeKind {
+    Commits,
+    Churn,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum FaultAction {
-    Kill { node: String },
-    Terminate { node: String },
-    Erase { node: String },
-    Pause { node: String, duration: Duration },
-    RollingRestart { role: Option<String> },
-    Rewind { distance: Duration },
-    Failover { lag: Duration },
+    Kill {
+        node: String,
+    },
+    Terminate {
+        node: String,
+    },
+    Erase {
+        node: String,
+    },
+    Pause {
+        node: String,
+        duration: Duration,
+    },
+    RollingRestart {
+        role: Option<String>,
+    },
+    Upgrade {
+        executable: PathBuf,
+        role: Option<String>,
+    },
+    /// `BenchOptions::validate` sets `changed_queries`, the names of those that differ from the previous application.
+    Deploy {
+        directory: PathBuf,
+        changed_queries: Vec<String>,
+    },
+    Surge {
+        kind: SurgeKind,
+        factor: f64,
+        duration: Duration,
+    },
+    Rewind {
+        distance: Duration,
+    },
+    Failover {
+        lag: Duration,
+    },
     Reconnect,
-    StopReading { share: f64, duration: Duration },
-    Withhold { table: String, share: f64, duration: Duration },
-    External { node_names: Vec<String> },
+    StopReading {
+        share: f64,
+        duration: Duration,
+    },
+    Withhold {
+        table: String,
+        share: f64,
+        duration: Duration,
+    },
+    External {
+        node_names: Vec<String>,
+    },
 }
 
 impl FaultAction {
     pub fn is_process_fault(&self) -> bool {
-        self.is_signal() || matches!(self, Self::RollingRestart { .. })
+        self.is_signal() || matches!(self, Self::RollingRestart { .. } | Self::Upgrade { .. })
     }
 
-    /// Returns whether the action signals one node.
+    /// Returns whether the action signals its nodes at once.
     pub fn is_signal(&self) -> bool {
         matches!(self, Self::Kill { .. } | Self::Terminate { .. } | Self::Erase { .. } | Self::Pause { .. })
     }
@@ -55,7 +106,7 @@ impl FaultAction {
             Self::Kill { node } | Self::Terminate { node } | Self::Erase { node } | Self::Pause { node, .. } => {
                 Some(node)
             }
-            Self::RollingRestart { role } => role.as_deref(),
+            Self::RollingRestart { role } | Self::Upgrade { role, .. } => role.as_deref(),
             _ => None,
         }
     }
@@ -73,6 +124,7 @@ impl Fault {
     pub fn get_end_time(&self) -> Duration {
         match self.action {
             FaultAction::Pause { duration, .. }
+            | FaultAction::Surge { duration, .. }
             | FaultAction::Withhold { duration, .. }
             | FaultAction::StopReading { duration, .. } => self.time.saturating_add(duration),
             _ => self.time,
@@ -98,6 +150,14 @@ impl FromStr for Fault {
             ["pause", node, duration] => FaultAction::Pause { node: node.into(), duration: parse_duration(duration)? },
             ["rolling-restart"] => FaultAction::RollingRestart { role: None },
             ["rolling-restart", role] => FaultAction::RollingRestart { role: Some(role.into()) },
+            ["upgrade", file] => FaultAction::Upgrade { executable: file.into(), role: None },
+            ["upgrade", file, role] => FaultAction::Upgrade { executable: file.into(), role: Some(role.into()) },
+            ["deploy", directory] => FaultAction::Deploy { directory: directory.into(), changed_queries: Vec::new() },
+            ["surge", kind @ ("commits" | "churn"), factor, duration] => FaultAction::Surge {
+                kind: if kind == "commits" { SurgeKind::Commits } else { SurgeKind::Churn },
+                factor: parse_factor(factor)?,
+                duration: parse_duration(duration)?,
+            },
             ["rewind", distance] => FaultAction::Rewind { distance: parse_duration(distance)? },
             ["failover", lag] => FaultAction::Failover { lag: parse_duration(lag)? },
             ["reconnect"] => FaultAction::Reconnect,
@@ -115,6 +175,11 @@ impl FromStr for Fault {
         };
         Ok(Self { time: parse_duration(fields[0])?, action, text: text.to_owned() })
     }
+}
+
+fn parse_factor(text: &str) -> anyhow::Result<f64> {
+    let factor = text.parse::<f64>().ok().filter(|factor| (0.001..=1000.0).contains(factor));
+    factor.with_context(|| format!("{text:?} is not a factor from 0.001 to 1000"))
 }
 
 fn parse_percent(text: &str) -> anyhow::Result<f64> {
@@ -136,7 +201,16 @@ mod tests {
 
     #[test]
     fn reject_malformed_faults() {
-        for text in ["", "20s", "20:kill:engine", "20s:kill", "20s:pause:engine", "20s:stop-reading:500%:1s"] {
+        for text in [
+            "",
+            "20s",
+            "20:kill:engine",
+            "20s:kill",
+            "20s:pause:engine",
+            "20s:stop-reading:500%:1s",
+            "1s:surge:commits:0:1s",
+            "1s:surge:tabs:2:1s",
+        ] {
             assert!(text.parse::<Fault>().is_err(), "{text:?} was accepted");
         }
     }

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::fault::FaultAction;
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
+use super::restarts::get_upgrade_directory;
 use crate::workload::write_application;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -51,6 +52,10 @@ impl LocalCluster {
         if options.faults.iter().any(|fault| matches!(fault.action, FaultAction::Withhold { .. })) {
             command.arg("--engine-arg=--fault-injection");
         }
+        if options.faults.iter().any(|fault| matches!(fault.action, FaultAction::Upgrade { .. })) {
+            command.arg("--upgrade-dir").arg(get_upgrade_directory(&access.manifest_path));
+        }
+        command.args(options.zones.map(|zone_count| format!("--zones={zone_count}")));
         let supervisor =
             command.stdout(log_file.try_clone()?).stderr(log_file).spawn().context("cannot run `livejoin up`")?;
         Ok(Self { access, supervisor, directory, is_temporary: options.data_directory.is_none() })

@@ -3,12 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use crate::session::Endpoints;
 
 pub const ADMIN_TOKEN_VARIABLE: &str = "LIVEJOIN_ADMIN_TOKEN";
 pub const JWT_SECRET_VARIABLE: &str = "LIVEJOIN_JWT_SECRET";
+/// Selects every node of the first zone.
+pub const ZONE_SELECTOR: &str = "zone";
 
 #[derive(Deserialize)]
 pub struct Manifest {
@@ -18,22 +21,53 @@ pub struct Manifest {
 }
 
 /// A node. `pid` and `data_dir` are used only for a cluster that the benchmark started.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Node {
     pub name: String,
     pub role: String,
+    pub zone: Option<String>,
     pub http_url: String,
     pub pid: Option<i32>,
     pub data_dir: Option<PathBuf>,
 }
 
 impl Node {
-    pub fn is_selected_by(&self, name_or_role: &str) -> bool {
-        self.name == name_or_role || self.role == name_or_role
+    pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
+        let pid = self.pid.filter(|pid| *pid > 1).and_then(Pid::from_raw);
+        let pid = pid.with_context(|| format!("{} has no process id", self.name))?;
+        kill_process(pid, signal).with_context(|| format!("cannot send {signal:?} to {}", self.name))
+    }
+
+    pub fn pause_process(&self) -> anyhow::Result<PausedNode> {
+        self.send_signal(Signal::STOP).map(|()| PausedNode(self.clone()))
+    }
+
+    pub fn is_running(&self, executable: &Path) -> bool {
+        self.pid.is_some_and(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|path| path == executable))
+    }
+}
+
+/// Sends SIGCONT when dropped, also if the run is interrupted.
+pub struct PausedNode(Node);
+
+impl Drop for PausedNode {
+    fn drop(&mut self) {
+        if let Err(error) = self.0.send_signal(Signal::CONT) {
+            tracing::warn!(%error, "cannot resume the node");
+        }
     }
 }
 
 impl Manifest {
+    /// Returns the nodes that have the name or role `selector`, or those of `ZONE_SELECTOR`.
+    pub fn select_nodes(&self, selector: &str) -> Vec<Node> {
+        let is_selected = |node: &&Node| match selector {
+            ZONE_SELECTOR => node.zone.is_some() && node.zone == self.nodes[0].zone,
+            _ => node.name == selector || node.role == selector,
+        };
+        self.nodes.iter().filter(is_selected).cloned().collect()
+    }
+
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         serde_json::from_str(&text).with_context(|| format!("{} is not a cluster manifest", path.display()))
@@ -74,9 +108,7 @@ impl ClusterAccess {
         #[cfg(target_os = "linux")]
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe {
-            command.pre_exec(|| {
-                Ok(rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?)
-            });
+            command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?));
         }
         Ok(command)
     }

@@ -2,6 +2,7 @@
 
 mod comparison;
 mod coordinator;
+mod deploy;
 mod fault;
 mod fault_report;
 mod injector;
@@ -11,6 +12,7 @@ mod manifest;
 mod options;
 mod report;
 mod resources;
+mod restarts;
 mod summary;
 mod tenant_report;
 mod worker;
@@ -28,7 +30,7 @@ use tokio::time::Instant;
 use crate::session::{PrimaryClient, create_http_client};
 use crate::workload::{specified, write_application};
 use coordinator::{MergedStatistics, Workers};
-pub use fault::{Fault, FaultAction};
+pub use fault::{Fault, FaultAction, SurgeKind};
 use injector::Injector;
 use link::Progress;
 use local_cluster::LocalCluster;
@@ -36,6 +38,7 @@ use manifest::{ClusterAccess, Manifest};
 pub use options::BenchOptions;
 use report::{Measurements, Report};
 use resources::ResourceSamples;
+use restarts::Restarter;
 
 /// Runs the benchmark, or one of its workers. Fails if a check fails or the rate is not met.
 ///
@@ -108,14 +111,13 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
             sum(|entry| entry.wrong_result_count)
         ));
     };
-    let commit_rate = options.workload.get_commit_rate();
     let load_position = primary.fetch_status().await?.version.position;
     let injector = Injector {
-        manifest_path: &access.manifest_path,
+        options,
+        access,
         primary: &primary,
         http: &http,
-        partition_count: options.get_partition_count(),
-        commit_rate,
+        restarter: Restarter::new(&access.manifest_path, &http),
         load_position,
     };
     let (MergedStatistics { statistics, tenant_statistics }, injected_faults, resources) = tokio::try_join!(

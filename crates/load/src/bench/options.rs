@@ -1,12 +1,15 @@
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use rustix::fs::Access;
 
+use super::deploy::list_changed_queries;
 use super::fault::{Fault, FaultAction};
+use super::manifest::ZONE_SELECTOR;
 use crate::session::Timing;
-use crate::workload::{Schema, WorkloadOptions, specified};
+use crate::workload::{Schema, WorkloadOptions, specified, write_application};
 
 /// Keeps a worker's thread mostly idle, so that its queueing adds little to the measured latencies.
 const DEFAULT_CONNECTIONS_PER_WORKER: usize = 10_000;
@@ -60,6 +63,9 @@ pub struct BenchOptions {
     /// Gateways of the local cluster [default: one per 16,000 connections, plus one]
     #[arg(long, value_name = "N", help_heading = "Cluster")]
     pub gateways: Option<usize>,
+    /// Spread each role of the local cluster over this many zones
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), help_heading = "Cluster")]
+    pub zones: Option<u16>,
 
     /// The number of load processes [default: one per 10,000 connections]
     #[arg(long, value_name = "N", help_heading = "Workers")]
@@ -95,7 +101,12 @@ impl BenchOptions {
             !is_normalized || self.workload.get_tenant().is_none(),
             "--schema normalized cannot be used with --giant-team or --antagonist, whose queries need `team_id`"
         );
-        for fault in &self.faults {
+        for (index, fault) in self.faults.iter().enumerate() {
+            validate_fault_arguments(fault, &self.faults[..index])?;
+            ensure!(
+                fault.action.get_node_selector() != Some(ZONE_SELECTOR) || self.zones.is_some(),
+                "--fault {fault} needs --zones"
+            );
             ensure!(
                 !is_normalized || !matches!(fault.action, FaultAction::Withhold { .. }),
                 "--fault {fault} selects partitions by `team_id`, so it cannot be used with --schema normalized"
@@ -119,6 +130,24 @@ impl BenchOptions {
                     || self.workload.get_tenant().is_none(),
                 "--fault {fault} cannot be used with --giant-team or --antagonist, whose workers share a partition with others"
             );
+        }
+        self.find_changed_queries()
+    }
+
+    /// Compares the queries of each deploy with those that precede it.
+    fn find_changed_queries(&mut self) -> anyhow::Result<()> {
+        let read_queries = |directory: &Path| {
+            let path = directory.join("queries.sql");
+            std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let initial_directory = tempfile::tempdir()?;
+        write_application(initial_directory.path(), &self.workload, specified::PARTITION_COUNT)?;
+        let mut previous_text = read_queries(initial_directory.path())?;
+        for fault in &mut self.faults {
+            let FaultAction::Deploy { directory, changed_queries } = &mut fault.action else { continue };
+            let text = read_queries(directory)?;
+            *changed_queries = list_changed_queries(&previous_text, &text);
+            previous_text = text;
         }
         Ok(())
     }
@@ -177,4 +206,24 @@ impl BenchOptions {
             self.warmup, self.duration
         )
     }
+}
+
+fn validate_fault_arguments(fault: &Fault, earlier_faults: &[Fault]) -> anyhow::Result<()> {
+    match &fault.action {
+        FaultAction::Upgrade { executable, .. } => ensure!(
+            executable.is_file() && rustix::fs::access(executable, Access::EXEC_OK).is_ok(),
+            "--fault {fault}: {} is not an executable file",
+            executable.display()
+        ),
+        FaultAction::Surge { kind, .. } => {
+            for earlier in earlier_faults.iter().filter(|earlier| earlier.get_end_time() > fault.time) {
+                ensure!(
+                    !matches!(earlier.action, FaultAction::Surge { kind: earlier_kind, .. } if earlier_kind == *kind),
+                    "--fault {fault} overlaps --fault {earlier}"
+                );
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }

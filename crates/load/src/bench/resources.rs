@@ -27,6 +27,14 @@ pub struct Usage {
     pub store_bytes: u64,
     /// The messages from the log that carry progress.
     pub progress_messages_per_s: f64,
+    /// The bytes written to nodes of other zones.
+    pub cross_zone_bytes_per_s: f64,
+    /// A gateway's views.
+    #[serde(skip)]
+    pub view_count: u64,
+    /// Those of `view_count` that a second engine keeps current.
+    #[serde(skip)]
+    pub standby_view_count: u64,
 }
 
 impl Usage {
@@ -38,6 +46,9 @@ impl Usage {
             disk_bytes: self.disk_bytes + other.disk_bytes,
             store_bytes: self.store_bytes + other.store_bytes,
             progress_messages_per_s: self.progress_messages_per_s + other.progress_messages_per_s,
+            cross_zone_bytes_per_s: self.cross_zone_bytes_per_s + other.cross_zone_bytes_per_s,
+            view_count: self.view_count + other.view_count,
+            standby_view_count: self.standby_view_count + other.standby_view_count,
         }
     }
 }
@@ -46,6 +57,7 @@ impl Usage {
 struct Counters {
     cpu_time_s: f64,
     progress_message_count: f64,
+    cross_zone_bytes: f64,
 }
 
 /// A counter below its previous value means that the node has restarted.
@@ -83,6 +95,7 @@ impl ResourceSamples {
                             previous.progress_message_count,
                             counters.progress_message_count,
                         ),
+                        cross_zone_bytes_per_s: compute_increase(previous.cross_zone_bytes, counters.cross_zone_bytes),
                         ..usage
                     }
                 });
@@ -114,7 +127,16 @@ impl ResourceSamples {
             buffered_bytes: find_peak(|usage| usage.buffered_bytes),
             disk_bytes: find_peak(|usage| usage.disk_bytes),
             store_bytes: find_peak(|usage| usage.store_bytes),
+            cross_zone_bytes_per_s: compute_mean(|usage| usage.cross_zone_bytes_per_s),
+            ..Usage::default()
         }
+    }
+
+    /// Returns the lowest share of the gateways' views with a standby, in the samples taken before `end_time`.
+    pub fn find_standby_view_share(&self, end_time: Duration) -> Option<f64> {
+        let samples = (1..).map(Duration::from_secs).zip(self.sum_by_second(|_| true));
+        let samples = samples.filter(|(time, usage)| *time < end_time && usage.view_count > 0);
+        samples.map(|(_, usage)| usage.standby_view_count as f64 / usage.view_count as f64).reduce(f64::min)
     }
 }
 
@@ -129,11 +151,25 @@ async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(Counters, 
     let buffered_bytes = BUFFER_METRICS.iter().filter_map(|name| find_metric(&metrics, name)).sum::<f64>() as u64;
     let disk_bytes = find_metric(&metrics, "livejoin_log_data_file_bytes").unwrap_or(0.0) as u64;
     let store_bytes = find_metric(&metrics, "livejoin_store_disk_bytes").unwrap_or(0.0) as u64;
+    let view_count = find_metric(&metrics, "livejoin_gateway_views").unwrap_or(0.0) as u64;
+    let standby_view_count = find_metric(&metrics, "livejoin_gateway_standby_views").unwrap_or(0.0) as u64;
     let counters = Counters {
         cpu_time_s: find_metric(&metrics, "process_cpu_seconds_total")?,
         progress_message_count: find_metric(&metrics, "livejoin_reader_progress_messages_total").unwrap_or(0.0),
+        cross_zone_bytes: find_metric(&metrics, "livejoin_link_cross_zone_sent_bytes_total").unwrap_or(0.0),
     };
-    Some((counters, Usage { memory_bytes, buffered_bytes, disk_bytes, store_bytes, ..Usage::default() }))
+    Some((
+        counters,
+        Usage {
+            memory_bytes,
+            buffered_bytes,
+            disk_bytes,
+            store_bytes,
+            view_count,
+            standby_view_count,
+            ..Usage::default()
+        },
+    ))
 }
 
 /// Returns the first sample of metric `name` in the Prometheus text format.
@@ -141,4 +177,19 @@ pub fn find_metric(metrics: &str, name: &str) -> Option<f64> {
     let sample =
         metrics.lines().filter_map(|line| line.strip_prefix(name)).find(|rest| rest.starts_with([' ', '{']))?;
     sample.rsplit(' ').next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn find_the_lowest_standby_share_before_a_fault() {
+        let create_usage = |standby_view_count| Usage { view_count: 10, standby_view_count, ..Usage::default() };
+        let seconds = [[10, 10], [10, 5], [10, 10], [0, 2]].map(|counts| counts.map(create_usage).to_vec()).to_vec();
+        let samples =
+            ResourceSamples { nodes: vec![Node::default(); 2], seconds, failed_scrape_counts: BTreeMap::new() };
+        let shares = [1, 2, 4, 5].map(|end_s| samples.find_standby_view_share(Duration::from_secs(end_s)));
+        assert_eq!(shares, [None, Some(1.0), Some(0.75), Some(0.1)]);
+    }
 }

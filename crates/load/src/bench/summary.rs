@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-use indicatif::{BinaryBytes, HumanCount};
+use indicatif::{BinaryBytes, DecimalBytes, HumanCount};
 
 use super::fault_report::{FaultReport, SlowestDeliveries};
 use super::report::{Incident, Report};
@@ -20,6 +20,10 @@ impl Display for Summary<'_> {
         let [subscription_count, connection_count] =
             [report.subscription_count, report.connection_count].map(HumanCount);
         writeln!(output, "{subscription_count} subscriptions on {connection_count} connections")?;
+        let [message_bytes, cross_zone_bytes] =
+            [report.message_bytes_per_s, report.cross_zone_bytes_per_s].map(|rate| DecimalBytes(rate as u64));
+        writeln!(output, "{message_bytes}/s to tabs, {cross_zone_bytes}/s between zones")?;
+        writeln!(output, "Share of the views with a standby: {}", format_number(report.standby_view_share))?;
         write_workload(output, report)?;
         write_latencies(output, report)?;
         write_refusals(output, &report.refusal_counts)?;
@@ -87,6 +91,7 @@ fn write_latencies(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         ("acknowledgement, until read", &report.ack_read_latency_ms),
         ("first result", &report.first_result_ms),
         ("arrival to delivery", &report.end_to_end_latency_ms),
+        ("arrival to socket", &report.end_to_end_socket_latency_ms),
         ("generator lag", &report.generator_lag_ms),
     ];
     writeln!(output)?;
@@ -142,8 +147,24 @@ fn write_fault(output: &mut Formatter<'_>, fault: &FaultReport) -> fmt::Result {
     let counts =
         format!("{} affected subscriptions, {disconnect_count} disconnects, {reset_count} resets", recovery_ms.count);
     writeln!(output, "\nFault {description}: {counts}")?;
-    let rows = [("recovery", recovery_ms), ("delivery", &fault.latency_ms), ("acknowledgement", &fault.ack_latency_ms)];
+    let rows = [
+        ("recovery", recovery_ms),
+        ("delivery", &fault.latency_ms),
+        ("arrival to delivery", &fault.end_to_end_latency_ms),
+        ("acknowledgement", &fault.ack_latency_ms),
+        ("first result", &fault.first_result_ms),
+    ];
     write_percentile_table(output, "", &rows)?;
+    writeln!(
+        output,
+        "  it lasted {:.1} s, and all tabs were current {:.0} ms later{}",
+        fault.duration_s,
+        fault.current_again_ms,
+        if fault.has_recovered_under_load { "" } else { ", but only after the load had ended" }
+    )?;
+    if let Some(latency_ms) = fault.unchanged_query_latency_max_ms {
+        writeln!(output, "  slowest delivery of an unchanged query: {latency_ms:.0} ms")?;
+    }
     if let Some(SlowestDeliveries { own, other }) = fault.latency_max_ms {
         writeln!(output, "  slowest delivery: {own:.0} ms through the failed nodes, {other:.0} ms through the others")?;
     }

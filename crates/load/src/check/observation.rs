@@ -32,6 +32,8 @@ pub(super) struct SubscriptionState {
     /// The last commit that the result contains.
     pub sequence: Option<Sequence>,
     is_wrong: bool,
+    /// The resets that deploys have explained.
+    query_change_count: u16,
     /// The end of the last disruption whose recovery time is not recorded yet.
     disruption_end_us: Option<u64>,
     stall_end_us: u64,
@@ -48,6 +50,7 @@ impl SubscriptionState {
             digest,
             sequence: None,
             is_wrong: false,
+            query_change_count: 0,
             disruption_end_us: None,
             stall_end_us: 0,
             gateway_index: 0,
@@ -104,8 +107,8 @@ impl Checker {
         self.recorder.record_error(|| format!("{name}: {description}"));
     }
 
-    /// The only permitted reset is that of a rewind that touched the subscription's partition. The normalized
-    /// schema declares no partitions, so there any rewind may have.
+    /// A reset is permitted once per deploy that changes its query, and for a rewind that touched the subscription's
+    /// partition. The normalized schema declares no partitions, so there any rewind may have.
     fn check_reset(&mut self, key: SubscriptionKey, reason: ResetReason, observation: &Observation) {
         self.record_disruption(key, observation.time_us);
         self.recorder.statistics.checks.reset_count += 1;
@@ -113,8 +116,15 @@ impl Checker {
             second.reset_count += 1;
             phase.reset_count += 1;
         }
-        let subscription = &self.subscriptions[key.0];
-        let team = self.views.get_history(subscription.view_id).team;
+        let subscription = &mut self.subscriptions[key.0];
+        let history = self.views.get_history(subscription.view_id);
+        let change_count =
+            self.recorder.schedule.count_query_changes(history.view.get_query_name(), 0..=observation.time_us);
+        if reason == ResetReason::QueryChanged && usize::from(subscription.query_change_count) < change_count {
+            subscription.query_change_count += 1;
+            return;
+        }
+        let team = history.team;
         let is_rewound = subscription.version.is_some_and(|version| {
             self.streams.is_rewound_after(team, version.timeline)
                 || self.model.get_team(team).is_normalized() && version.timeline < observation.version.timeline
@@ -122,6 +132,9 @@ impl Checker {
         if reason != ResetReason::Rewind || !is_rewound {
             let name = self.describe_subscription(key);
             self.recorder.statistics.checks.unnecessary_reset_count += 1;
+            if let Some((_, phase)) = self.recorder.get_periods(observation.time_us) {
+                phase.unnecessary_reset_count += 1;
+            }
             self.recorder.record_error(|| format!("{name}: unnecessary reset at {} ({reason:?})", observation.version));
         }
     }
@@ -190,11 +203,23 @@ impl Checker {
             } else {
                 statistics.ordinary_view_latency.record_value(latency_us);
             }
-            statistics.end_to_end_latency.record_value(time_us.saturating_sub(commit.scheduled_time_us));
+            let end_to_end_latency_us = time_us.saturating_sub(commit.scheduled_time_us);
+            statistics.end_to_end_latency.record_value(end_to_end_latency_us);
+            statistics.end_to_end_socket_latency.record_value(arrival_time_us.saturating_sub(commit.scheduled_time_us));
             if commit.touches_idle_stream {
                 statistics.idle_stream_latency.record_value(latency_us);
             }
+            if end_to_end_latency_us > DISRUPTION_THRESHOLD_US {
+                self.recorder.record_delay(time_us);
+            }
+            let schedule = &self.recorder.schedule;
+            let change_count =
+                schedule.count_query_changes(history.view.get_query_name(), schedule.find_phase(time_us).1..=time_us);
             if let Some((second, phase)) = self.recorder.get_periods(time_us) {
+                phase.end_to_end_latency.record_value(end_to_end_latency_us);
+                if change_count == 0 {
+                    phase.unchanged_query_latency_max.merge(&Maximum(end_to_end_latency_us));
+                }
                 second.latency.record_value(latency_us);
                 phase.latency.record_value(read_latency_us);
                 let latencies = get_or_extend(&mut phase.latency_max_by_path, self.engine_indexes[history.team]);
@@ -207,6 +232,7 @@ impl Checker {
     }
 
     fn record_disruption(&mut self, key: SubscriptionKey, end_us: u64) {
+        self.recorder.record_delay(end_us);
         let get_phase = |time_us| self.recorder.schedule.find_phase(time_us).0;
         if self.subscriptions[key.0].disruption_end_us.is_some_and(|previous| get_phase(previous) != get_phase(end_us))
         {

@@ -33,7 +33,8 @@ impl Fixture {
         let shard = Plan::new(&options, 10_000).create_shard(0, 1);
         let loaded_shard = load_shard(&shard, &options, None, || {}).now_or_never().unwrap().unwrap();
         let mut checker = Checker::new(&shard, Model::new(loaded_shard.teams), Version::new(1, 10));
-        checker.recorder.schedule = Schedule { start_us: 0, end_us: 1 << 40, fault_times_us: Vec::new() };
+        checker.recorder.schedule =
+            Schedule { start_us: 0, end_us: 1 << 40, fault_times_us: Vec::new(), query_changes: Vec::new() };
         let (key, initial_digest) =
             (checker.open_subscription(0, BOARD), checker.model.get_team(0).evaluate_view(BOARD));
         let mut fixture = Self { options, shard, checker, key, initial_digest };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::check::Checker;
 use crate::model::{PAGED_PROJECT, Sequence};
-use crate::workload::{CommitArrivals, Shard, Target, Tenant, TransactionGenerator, WorkloadOptions};
+use crate::workload::{CommitArrivals, Shard, Surge, Target, Tenant, TransactionGenerator, WorkloadOptions};
 
 /// At this bound new arrivals are dropped, and the run misses its rate.
 const UNACKNOWLEDGED_BYTES_MAX: usize = 256 << 20;
@@ -83,6 +83,10 @@ impl CommitSource {
             }
         }
         false
+    }
+
+    pub fn add_surge(&mut self, surge: Surge) {
+        self.arrivals.process.add_surge(surge);
     }
 
     pub fn has_imports(&self) -> bool {

@@ -22,11 +22,11 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::bench::{Fault, FaultAction};
+use crate::bench::{Fault, FaultAction, SurgeKind};
 use crate::check::Checker;
 use crate::model::{Digest, Model};
-use crate::statistics::{Schedule, Statistics};
-use crate::workload::{AntagonistPlan, Shard, Tenant, WorkloadOptions};
+use crate::statistics::{QueryChange, Schedule, Statistics};
+use crate::workload::{AntagonistPlan, Shard, Surge, Tenant, WorkloadOptions};
 use commits::CommitSource;
 pub use loader::{LoadedShard, load_shard};
 use primary::UNAVAILABILITY_TIMEOUT;
@@ -181,7 +181,11 @@ impl SessionHandle {
             timing.faults.iter().map(|fault| (start_us + fault.time.as_micros() as u64, &fault.action)).collect();
         let mut fault_times_us: Vec<_> = faults.iter().map(|fault| fault.0).collect();
         fault_times_us.dedup();
-        self.borrow_session().checker.recorder.schedule = Schedule { start_us, end_us, fault_times_us };
+        self.borrow_session().checker.recorder.schedule =
+            Schedule { start_us, end_us, fault_times_us, query_changes: Vec::new() };
+        for (time_us, action) in &faults {
+            self.borrow_session().schedule_fault(action, origin_us, *time_us);
+        }
         let mut next_action_us = start_us;
         loop {
             self.wait_for_next_tick(origin_us).await;
@@ -265,6 +269,25 @@ impl SessionHandle {
 }
 
 impl Session {
+    /// Tells the arrival processes and the checker of a fault at `time_us`, before the load starts at `origin_us`.
+    fn schedule_fault(&mut self, action: &FaultAction, origin_us: u64, time_us: u64) {
+        match action {
+            FaultAction::Surge { kind, factor, duration } => {
+                let start_us = (time_us - origin_us) as f64;
+                let surge = Surge { period_us: start_us..start_us + duration.as_micros() as f64, factor: *factor };
+                match kind {
+                    SurgeKind::Commits => self.commits.add_surge(surge),
+                    SurgeKind::Churn => self.viewers.add_surge(surge),
+                }
+            }
+            FaultAction::Deploy { changed_queries, .. } => {
+                let changes = changed_queries.iter().map(|name| QueryChange { time_us, query_name: name.clone() });
+                self.checker.recorder.schedule.query_changes.extend(changes);
+            }
+            _ => {}
+        }
+    }
+
     fn is_drained(&self) -> bool {
         let mut subscriptions = self.viewers.tabs.iter().flat_map(|tab| tab.client.list_subscriptions());
         !self.checker.has_pending_events() && subscriptions.all(|entry| self.checker.is_current(entry.tag.key))

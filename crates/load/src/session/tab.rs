@@ -154,7 +154,7 @@ impl Tab {
         // An overdue first result is recorded with a lower bound of its latency.
         let is_overdue = subscription.tag.scheduled_time_us.max(self.stall_end_us) + DISRUPTION_THRESHOLD_US < time_us;
         if subscription.version.is_none() && is_overdue {
-            record_first_result(checker, &subscription.tag, time_us);
+            checker.recorder.record_first_result(subscription.tag.scheduled_time_us, time_us);
         }
         checker.close_subscription(subscription.tag.key, time_us);
     }
@@ -168,15 +168,15 @@ impl Tab {
         arrival_time_us: u64,
         time_us: u64,
     ) {
-        if self.pending_disconnect.is_some() {
-            return;
-        }
         let recorder = &mut checker.recorder;
         if recorder.schedule.is_measured(time_us) {
             recorder.statistics.workload.message_count += 1;
             recorder.statistics.workload.message_bytes += text.len() as u64;
         } else if checker.model.get_sequence() == 0 && self.client.get_current_version().is_none() {
             recorder.statistics.workload.initial_result_bytes += text.len() as u64;
+        }
+        if self.pending_disconnect.is_some() {
+            return;
         }
         match self.client.handle_message(text) {
             Ok(ClientEvent::Advanced(version)) => {
@@ -221,7 +221,7 @@ impl Tab {
         for subscription in self.client.list_subscriptions().iter().filter(|entry| entry.outcome != Outcome::Skipped) {
             let (outcome, stall_end_us) = (subscription.outcome, self.stall_end_us);
             if outcome == Outcome::FirstResult && subscription.tag.scheduled_time_us >= stall_end_us {
-                record_first_result(checker, &subscription.tag, time_us);
+                checker.recorder.record_first_result(subscription.tag.scheduled_time_us, time_us);
             }
             let digest = (outcome != Outcome::Unchanged).then(|| Digest::from_result(&subscription.result));
             let observation = Observation {
@@ -239,11 +239,5 @@ impl Tab {
 
     pub fn has_reached(&self, version: Version) -> bool {
         !self.has_subscriptions() || self.client.get_current_version().is_some_and(|current| current >= version)
-    }
-}
-
-fn record_first_result(checker: &mut Checker, tag: &SubscriptionTag, time_us: u64) {
-    if checker.recorder.schedule.is_measured(tag.scheduled_time_us) {
-        checker.recorder.statistics.first_result_latency.record_value(time_us.saturating_sub(tag.scheduled_time_us));
     }
 }

@@ -8,7 +8,8 @@ use rand::rngs::SmallRng;
 use super::tab::{Disconnect, Tab};
 use crate::check::Checker;
 use crate::workload::{
-    PROJECT_VIEW_COUNT, PoissonProcess, Shard, TAB_VIEW_COUNT, TAB_VIEW_COUNT_MAX, Tenant, WorkloadOptions, specified,
+    PROJECT_VIEW_COUNT, PoissonProcess, Shard, Surge, TAB_VIEW_COUNT, TAB_VIEW_COUNT_MAX, Tenant, WorkloadOptions,
+    specified,
 };
 
 /// The share of navigations in which two tabs of a team exchange projects, which keeps the viewers per project
@@ -59,6 +60,11 @@ impl Viewers {
             navigations: create_process(subscription_rate / subscriptions_per_navigation, "navigation times"),
             replacements: create_process(replacement_rate, "replacement times"),
         }
+    }
+
+    pub fn add_surge(&mut self, surge: Surge) {
+        self.navigations.add_surge(surge.clone());
+        self.replacements.add_surge(surge);
     }
 
     /// Applies the churn that arrives up to `limit_us` after `origin_us`.

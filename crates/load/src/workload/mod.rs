@@ -13,7 +13,7 @@ mod transaction;
 use std::path::Path;
 
 pub use antagonist::{Antagonist, AntagonistPlan, TabAction};
-pub use arrivals::{CommitArrivals, PoissonProcess};
+pub use arrivals::{CommitArrivals, PoissonProcess, Surge};
 pub use plan::{Plan, Shard, TeamPlan, WorkloadOptions, specified};
 pub use rows::{LoadBatches, RowGenerator, populate_normalized_tables};
 pub use schema::Schema;
@@ -21,11 +21,13 @@ pub use screens::{PROJECT_VIEW_COUNT, TAB_VIEW_COUNT, TAB_VIEW_COUNT_MAX, draw_t
 pub use tenant::Tenant;
 pub use transaction::{Target, TransactionGenerator};
 
+pub const CONFIGURATION_FILE_NAME: &str = "livejoin.toml";
+
 /// The names and contents of the files of the Wuxi Boards application directory.
 pub const BOARDS_FILES: [(&str, &str); 3] = [
     ("schema.sql", include_str!("../../../../examples/boards/schema.sql")),
     ("queries.sql", include_str!("../../../../examples/boards/queries.sql")),
-    ("livejoin.toml", include_str!("../../../../examples/boards/livejoin.toml")),
+    (CONFIGURATION_FILE_NAME, include_str!("../../../../examples/boards/livejoin.toml")),
 ];
 
 const NORMALIZED_FILES: [(&str, &str); 2] = [
@@ -37,10 +39,13 @@ const NORMALIZED_FILES: [(&str, &str); 2] = [
 pub fn write_boards_application(directory: &Path, partition_count: u32) -> std::io::Result<()> {
     std::fs::create_dir_all(directory)?;
     for (name, content) in BOARDS_FILES {
-        let default_count = format!("count = {}", specified::PARTITION_COUNT);
-        std::fs::write(directory.join(name), content.replace(&default_count, &format!("count = {partition_count}")))?;
+        std::fs::write(directory.join(name), replace_partition_count(content, partition_count))?;
     }
     Ok(())
+}
+
+pub fn replace_partition_count(configuration: &str, partition_count: u32) -> String {
+    configuration.replace(&format!("count = {}", specified::PARTITION_COUNT), &format!("count = {partition_count}"))
 }
 
 /// Writes the application of the variant that `options` selects.
