@@ -93,3 +93,18 @@ Faults at scale 0.01, all without a wrong result:
 The first run with a stale failover failed its rate, by the benchmark's own fault: 709 transactions that were waiting during it or an
 earlier rewind depended on discarded commits and could never be acknowledged. They were also missing from the acknowledgement latency, which hid
 a stall of about 1 s. They are now counted as cancelled, and their wait is recorded.
+
+## Versions of commits on PostgreSQL
+
+The checker needs each commit's exact position, which is its end LSN, and PostgreSQL's answer to `COMMIT` has none. Only the last
+option was built.
+
+| Option | Verdict |
+| --- | --- |
+| `pg_current_wal_flush_lsn()` after the commit | An upper bound that other connections move. A result between the true LSN and the bound would have two accepted values |
+| Mutation ids, resolved by the source | One request per commit, and the system under test would supply the expected versions |
+| A second slot that the benchmark decodes | Exact, but it doubles the decoding that is being measured |
+| A replication origin per connection, whose `local_lsn` is the session's last commit end | Exact and independent, for one more statement per commit. The source sees an `Origin` message in each transaction |
+
+The model needs its commits in order, and a connection waits for each fsync. So a worker is divided into shards of about 300
+commits/s, each with its own model and connection, which needs no change in the checker.

@@ -8,6 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use futures_util::{SinkExt, StreamExt};
+use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -236,6 +237,37 @@ async fn accept_the_resets_of_a_query_that_a_deploy_changes() {
     assert_eq!(report["error_messages"], json!([]));
     assert!(report["faults"][0]["reset_count"].as_u64() > Some(0));
     assert!(report["faults"][0]["unchanged_query_latency_max_ms"].as_f64() > Some(0.0));
+}
+
+#[tokio::test]
+async fn check_postgres_through_a_killed_source() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--upstream=postgres --postgres-connections=3 --duration=4 --fault=1s:kill:primary";
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert_eq!(report["subscription_count"], 2_000);
+    assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+    assert!(report["postgres"]["cores"].as_f64() > Some(0.0));
+    assert!(report["postgres"]["slot_lag_bytes"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn drain_a_backlog_and_leave_a_given_server_unchanged() {
+    let server = TestPostgres::start_with_settings(&[("wal_level", "logical"), ("fsync", "on")]);
+    let run_sql = |sql| server.run_program("psql", &["-XAtc", sql]);
+    run_sql("CREATE TABLE issues AS SELECT 7 AS id");
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        format!("--upstream=postgres --postgres={} --schema=normalized --backlog --duration=2", server.get_url());
+    let report = run_bench(directory.path(), &arguments).await;
+    assert_eq!(report["failures"], json!([]), "{}", report["error_messages"]);
+    assert!(report["latency_ms"]["max"].as_f64() > Some(1_000.0), "the sources were paused");
+    assert!(report["postgres"]["backlog"]["commits_per_s"].as_f64() > Some(0.0));
+    let state = run_sql(
+        "SELECT (TABLE issues), (SELECT count(*) FROM pg_database), (SELECT count(*) FROM pg_replication_slots),
+         (SELECT count(*) FROM pg_replication_origin)",
+    );
+    assert_eq!(state, "7|3|0|0\n");
 }
 
 /// Changes `my_issues` without changing its result, and adds a query that reads a further column.

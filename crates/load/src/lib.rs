@@ -9,6 +9,7 @@
 //! | `workload` | Teams, viewers, rows and transactions from a seed |
 //! | `model` | The expected rows, and hand-written queries over them |
 //! | `check` | Results against the model; delivery latencies |
+//! | `postgres` | The database of `--upstream postgres`, and the connections that commit to it |
 //! | `session` | The sockets and timers that drive one shard of the workload |
 //! | `bench` | Workers, their coordinator, faults and the report |
 //!
@@ -19,6 +20,7 @@ mod bench;
 mod check;
 pub mod client;
 mod model;
+mod postgres;
 mod session;
 mod statistics;
 mod workload;

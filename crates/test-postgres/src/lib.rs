@@ -1,4 +1,4 @@
-//! A private PostgreSQL server for tests, with collation C, UTF-8 and time zone UTC.
+//! A private PostgreSQL server for tests and the benchmark, with collation C, UTF-8 and time zone UTC.
 //!
 //! The server listens on a free loopback port and keeps its files in a temporary directory. It is stopped and its
 //! files are removed when [`TestPostgres`] is dropped or the test process ends, even by SIGKILL. Failures panic.
@@ -64,7 +64,8 @@ impl TestPostgres {
     }
 
     fn create_directory() -> Self {
-        let binary_directory = find_binary_directory();
+        let binary_directory =
+            find_binary_directory().expect("these tests need PostgreSQL's server programs: apt-get install postgresql");
         let root_directory = tempfile::Builder::new().prefix("livejoin-postgres-").tempdir();
         let root_directory = root_directory.expect("the temporary directory is writable").keep();
         let runs_as_nobody = root_directory.metadata().is_ok_and(|metadata| metadata.uid() == 0);
@@ -198,14 +199,13 @@ fn create_command(program: &Path, root_directory: &Path, runs_as_nobody: bool) -
 }
 
 /// Returns the directory that `pg_config` reports, or else that of the newest version in Debian's layout.
-fn find_binary_directory() -> PathBuf {
+pub fn find_binary_directory() -> Option<PathBuf> {
     let output = Command::new("pg_config").arg("--bindir").output();
     let configured = output.map(|output| PathBuf::from(String::from_utf8_lossy(&output.stdout).trim()));
     let packaged =
         fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|entry| entry.path().join("bin"));
     let has_server = |directory: &PathBuf| directory.join("initdb").is_file();
-    (configured.ok().filter(has_server).or_else(|| packaged.filter(has_server).max()))
-        .expect("these tests need PostgreSQL's server programs: apt-get install postgresql")
+    configured.ok().filter(has_server).or_else(|| packaged.filter(has_server).max())
 }
 
 /// Runs `sql` and returns all result rows, with each value in its text form.

@@ -73,13 +73,18 @@ impl Workers {
         })
     }
 
-    /// Waits until every worker has reached the next barrier, then releases them.
-    pub async fn pass_barrier(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<()> {
+    /// Waits until every worker has reached the next barrier, runs `action`, then releases them.
+    pub async fn pass_barrier<T>(
+        &mut self,
+        show_progress: impl Fn(&[Progress]),
+        action: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         self.wait_for_all(show_progress).await?;
+        let output = action.await?;
         for writer in &mut self.writers {
             writer.write_all(b"\n").await?;
         }
-        Ok(())
+        Ok(output)
     }
 
     pub async fn collect_statistics(

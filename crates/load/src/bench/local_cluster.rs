@@ -12,6 +12,7 @@ use super::fault::FaultAction;
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
 use super::restarts::get_upgrade_directory;
+use crate::postgres::Database;
 use crate::workload::write_application;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -27,7 +28,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    pub fn start(options: &BenchOptions) -> anyhow::Result<Self> {
+    pub fn start(options: &BenchOptions, database: Option<&Database>) -> anyhow::Result<Self> {
         let directory = match &options.data_directory {
             Some(directory) => std::path::absolute(directory)?,
             None => tempfile::Builder::new().prefix("livejoin-bench-").tempdir()?.keep(),
@@ -56,6 +57,10 @@ impl LocalCluster {
             command.arg("--upgrade-dir").arg(get_upgrade_directory(&access.manifest_path));
         }
         command.args(options.zones.map(|zone_count| format!("--zones={zone_count}")));
+        if let Some(database) = database {
+            database.address.add_arguments(&mut command);
+            command.arg(format!("--postgres-slot={}", database.get_slot_name()));
+        }
         let supervisor =
             command.stdout(log_file.try_clone()?).stderr(log_file).spawn().context("cannot run `livejoin up`")?;
         Ok(Self { access, supervisor, directory, is_temporary: options.data_directory.is_none() })

@@ -10,6 +10,7 @@ mod link;
 mod local_cluster;
 mod manifest;
 mod options;
+mod postgres;
 mod report;
 mod resources;
 mod restarts;
@@ -21,12 +22,14 @@ use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
+use futures_util::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::net::TcpListener;
 use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
+use crate::postgres::{Database, PostgresSample};
 use crate::session::{PrimaryClient, create_http_client};
 use crate::workload::{specified, write_application};
 use coordinator::{MergedStatistics, Workers};
@@ -36,6 +39,8 @@ use link::Progress;
 use local_cluster::LocalCluster;
 use manifest::{ClusterAccess, Manifest};
 pub use options::BenchOptions;
+use options::Upstream;
+use postgres::{PostgresReport, PostgresRun};
 use report::{Measurements, Report};
 use resources::ResourceSamples;
 use restarts::Restarter;
@@ -54,29 +59,55 @@ pub async fn run_bench(mut options: BenchOptions) -> anyhow::Result<()> {
         let access = ClusterAccess::from_environment(manifest_path)?;
         return match (&options.coordinator, options.worker_index) {
             (Some(coordinator), Some(index)) => worker::run_worker(&options, index, coordinator, &access).await,
-            _ => run_coordinator(&options, &access).await,
+            _ => run_coordinator(&options, &access, None).await,
         };
     }
     let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let mut cluster = LocalCluster::start(&options)?;
+    let termination = async {
+        tokio::select! {
+            _ = interrupts.recv() => anyhow!("interrupted"),
+            _ = terminations.recv() => anyhow!("terminated"),
+        }
+    };
+    if options.upstream == Upstream::Simulated {
+        return run_local_cluster(&options, None, termination).await;
+    }
+    let connection_count = options.get_shard_count() + options.get_total_worker_count();
+    let database = Database::create(options.postgres.as_ref(), connection_count).await?;
+    let run_on_database = async {
+        database.create_tables(options.workload.schema).await?;
+        run_local_cluster(&options, Some(&database), termination).await
+    };
+    run_on_database.await.and(database.remove_database().await)
+}
+
+async fn run_local_cluster(
+    options: &BenchOptions,
+    database: Option<&Database>,
+    termination: impl Future<Output = anyhow::Error>,
+) -> anyhow::Result<()> {
+    let mut cluster = LocalCluster::start(options, database)?;
     let run_on_cluster = async {
         cluster.wait_until_ready().await?;
-        run_coordinator(&options, &cluster.access).await
+        run_coordinator(options, &cluster.access, database).await
     };
     let result = tokio::select! {
         result = run_on_cluster => result,
-        _ = interrupts.recv() => Err(anyhow!("interrupted")),
-        _ = terminations.recv() => Err(anyhow!("terminated")),
+        error = termination => Err(error),
     };
     let stop_result = cluster.stop(result.is_ok()).await;
     result.and(stop_result)
 }
 
-async fn run_coordinator(options: &BenchOptions, access: &ClusterAccess) -> anyhow::Result<()> {
+async fn run_coordinator(
+    options: &BenchOptions,
+    access: &ClusterAccess,
+    database: Option<&Database>,
+) -> anyhow::Result<()> {
     // Created first, so that an unwritable path does not cost a whole run.
     let create_file = |path| std::fs::File::create(path).with_context(|| format!("cannot create --report {path:?}"));
     let report_file = options.report.as_ref().map(create_file).transpose()?;
-    let report = Report::new(options, measure_cluster(options, access).await?);
+    let report = Report::new(options, measure_cluster(options, access, database).await?);
     if let Some(file) = report_file {
         serde_json::to_writer_pretty(std::io::BufWriter::new(file), &report)?;
     }
@@ -85,19 +116,38 @@ async fn run_coordinator(options: &BenchOptions, access: &ClusterAccess) -> anyh
     Ok(())
 }
 
-async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyhow::Result<Measurements> {
+async fn measure_cluster(
+    options: &BenchOptions,
+    access: &ClusterAccess,
+    database: Option<&Database>,
+) -> anyhow::Result<Measurements> {
     let manifest = Manifest::read_file(&access.manifest_path)?;
     injector::validate_node_selectors(&options.faults, &manifest)?;
     let (primary, http) = (PrimaryClient::new(access.read_endpoints()?)?, create_http_client()?);
     let address = options.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 0)));
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-    let _worker_processes = start_local_workers(options, access, listener.local_addr()?)?;
+    let _worker_processes = start_local_workers(options, access, database, listener.local_addr()?)?;
     let mut workers = Workers::accept(&listener, options).await?;
 
     let team_count = options.workload.scale_count(specified::TEAM_COUNT);
-    let load_time = run_stage(&mut workers, "Loading teams", team_count, |progress| progress.loaded_team_count).await?;
+    let postgres = OptionFuture::from(database.map(|it| PostgresRun::connect(it, &primary))).await.transpose()?;
+    let finish_load =
+        async { OptionFuture::from(postgres.as_ref().map(PostgresRun::finish_load)).await.unwrap_or(Ok(())) };
+    let load_time =
+        run_stage(&mut workers, "Loading teams", team_count, |progress| progress.loaded_team_count, finish_load)
+            .await?;
     let tab_count = options.get_connection_count();
-    let open_time = run_stage(&mut workers, "Opening tabs", tab_count, |progress| progress.open_tab_count).await?;
+    let mut load_position = 0;
+    let mut paused_sources = Vec::new();
+    let prepare_window = async {
+        load_position = primary.fetch_status().await?.version.position;
+        for source in manifest.select_nodes("primary").iter().filter(|_| options.backlog) {
+            paused_sources.push(source.pause_process()?);
+        }
+        Ok(())
+    };
+    let open_time =
+        run_stage(&mut workers, "Opening tabs", tab_count, |progress| progress.open_tab_count, prepare_window).await?;
 
     let start_time = Instant::now() + options.get_timing().warmup;
     let start_unix_time = UNIX_EPOCH.elapsed()? + options.get_timing().warmup;
@@ -111,7 +161,6 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
             sum(|entry| entry.wrong_result_count)
         ));
     };
-    let load_position = primary.fetch_status().await?.version.position;
     let injector = Injector {
         options,
         access,
@@ -120,13 +169,29 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
         restarter: Restarter::new(&access.manifest_path, &http),
         load_position,
     };
-    let (MergedStatistics { statistics, tenant_statistics }, injected_faults, resources) = tokio::try_join!(
-        workers.collect_statistics(show_progress),
+    let mut backlog = None;
+    let collect_statistics = async {
+        if let Some(postgres) = postgres.as_ref().filter(|_| options.backlog) {
+            let drain = postgres.drain_backlog(load_position, || drop(paused_sources));
+            backlog = Some(workers.pass_barrier(&show_progress, drain).await?);
+        }
+        workers.collect_statistics(&show_progress).await
+    };
+    let mut series = Vec::new();
+    let sample_postgres = postgres.as_ref().map(|it| it.collect_samples(start_time, options.duration, &mut series));
+    let (MergedStatistics { statistics, tenant_statistics }, _, injected_faults, resources) = tokio::try_join!(
+        collect_statistics,
+        async { OptionFuture::from(sample_postgres).await.transpose() },
         injector.inject_faults(&options.faults, start_time),
         async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, options.duration).await) },
     )?;
     bar.finish_and_clear();
     Ok(Measurements {
+        postgres: postgres.map(|_| PostgresReport {
+            usage: PostgresSample::summarize_samples(&series),
+            series,
+            backlog,
+        }),
         statistics,
         tenant_statistics,
         resources,
@@ -141,13 +206,20 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
 fn start_local_workers(
     options: &BenchOptions,
     access: &ClusterAccess,
+    database: Option<&Database>,
     address: SocketAddr,
 ) -> anyhow::Result<Vec<Child>> {
     let start_worker = |index| {
         let mut command = access.create_command(None)?;
-        command.args(std::env::args_os().skip(1)).arg("--cluster").arg(&access.manifest_path);
+        // `livejoin` has replaced the user's `--postgres` by a placeholder. Workers get the run's database instead.
+        let arguments =
+            std::env::args_os().skip(1).filter(|argument| argument != "--postgres" && argument != "(hidden)");
+        command.args(arguments).arg("--cluster").arg(&access.manifest_path);
         command.arg(format!("--partition-count={}", options.get_partition_count()));
         command.arg(format!("--coordinator={address}")).arg(format!("--worker-index={index}"));
+        if let Some(database) = database {
+            database.address.add_arguments(&mut command);
+        }
         command.kill_on_drop(true).spawn().context("cannot start a worker")
     };
     if options.listen.is_some() {
@@ -163,9 +235,10 @@ async fn run_stage(
     title: &'static str,
     total: usize,
     get_count: fn(&Progress) -> u64,
+    final_action: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<Duration> {
     let bar = create_progress_bar(title, total)?;
-    workers.pass_barrier(|progress| bar.set_position(progress.iter().map(get_count).sum())).await?;
+    workers.pass_barrier(|progress| bar.set_position(progress.iter().map(get_count).sum()), final_action).await?;
     bar.finish_and_clear();
     eprintln!("{title}: {total} in {:.1} s", bar.elapsed().as_secs_f64());
     Ok(bar.elapsed())

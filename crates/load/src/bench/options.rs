@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use rustix::fs::Access;
 
 use super::deploy::list_changed_queries;
-use super::fault::{Fault, FaultAction};
+use super::fault::{Fault, FaultAction, SurgeKind};
 use super::manifest::ZONE_SELECTOR;
+use crate::postgres::DatabaseAddress;
 use crate::session::Timing;
 use crate::workload::{Schema, WorkloadOptions, specified, write_application};
 
@@ -16,6 +17,15 @@ const DEFAULT_CONNECTIONS_PER_WORKER: usize = 10_000;
 /// A process may have 20,000 descriptors.
 const CONNECTIONS_PER_PROCESS_MAX: usize = 16_000;
 const ENGINES_AT_SCALE_1: f64 = 16.0;
+
+/// A connection waits for each commit's fsync, so this keeps it mostly idle.
+const COMMITS_PER_S_PER_POSTGRES_CONNECTION: f64 = 300.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Upstream {
+    Simulated,
+    Postgres,
+}
 
 /// The options of `livejoin bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -67,6 +77,19 @@ pub struct BenchOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), help_heading = "Cluster")]
     pub zones: Option<u16>,
 
+    /// The database that receives the commits
+    #[arg(long, default_value = "simulated", help_heading = "Upstream")]
+    pub upstream: Upstream,
+    /// Create a temporary database on this PostgreSQL server, as a superuser [default: start a server]
+    #[arg(long, value_name = "URL", help_heading = "Upstream")]
+    pub postgres: Option<DatabaseAddress>,
+    /// Connections that commit to PostgreSQL; at least one per worker [default: one per 300 commits/s]
+    #[arg(long, value_name = "N", help_heading = "Upstream")]
+    pub postgres_connections: Option<u16>,
+    /// Pause the sources until PostgreSQL has every commit, then measure how fast they catch up
+    #[arg(long, help_heading = "Upstream")]
+    pub backlog: bool,
+
     /// The number of load processes [default: one per 10,000 connections]
     #[arg(long, value_name = "N", help_heading = "Workers")]
     pub worker_count: Option<usize>,
@@ -96,6 +119,7 @@ impl BenchOptions {
             "--worker-index must be below {}",
             self.get_total_worker_count()
         );
+        self.validate_upstream()?;
         let is_normalized = self.workload.schema == Schema::Normalized;
         ensure!(
             !is_normalized || self.workload.get_tenant().is_none(),
@@ -134,6 +158,39 @@ impl BenchOptions {
         self.find_changed_queries()
     }
 
+    fn validate_upstream(&self) -> anyhow::Result<()> {
+        if self.upstream == Upstream::Simulated {
+            let has_postgres_option = self.postgres.is_some() || self.postgres_connections.is_some() || self.backlog;
+            ensure!(!has_postgres_option, "--postgres, --postgres-connections and --backlog need --upstream postgres");
+            return Ok(());
+        }
+        ensure!(
+            self.cluster.is_none() || self.coordinator.is_some(),
+            "--upstream postgres cannot be used with --cluster"
+        );
+        ensure!(self.workload.hot_view_tabs == 0, "--hot-view-tabs needs the idempotency keys of --upstream simulated");
+        ensure!(!self.backlog || self.faults.is_empty(), "--backlog cannot be used with --fault");
+        for fault in &self.faults {
+            let is_rewind = matches!(fault.action, FaultAction::Rewind { .. } | FaultAction::Failover { .. });
+            ensure!(!is_rewind, "--fault {fault} needs --upstream simulated");
+        }
+        Ok(())
+    }
+
+    /// Counts the shards of the default workload. Each has one connection to the upstream.
+    pub(super) fn get_shard_count(&self) -> usize {
+        if self.upstream == Upstream::Simulated {
+            return self.get_worker_count();
+        }
+        let factors = self.faults.iter().map(|fault| match fault.action {
+            FaultAction::Surge { kind: SurgeKind::Commits, factor, .. } => factor,
+            _ => 1.0,
+        });
+        let peak_rate = self.workload.get_commit_rate() * factors.fold(1.0, f64::max);
+        let default_count = (peak_rate / COMMITS_PER_S_PER_POSTGRES_CONNECTION).ceil() as usize;
+        self.postgres_connections.map_or(default_count, usize::from).max(self.get_worker_count())
+    }
+
     /// Compares the queries of each deploy with those that precede it.
     fn find_changed_queries(&mut self) -> anyhow::Result<()> {
         let read_queries = |directory: &Path| {
@@ -153,7 +210,8 @@ impl BenchOptions {
     }
 
     pub(super) fn get_timing(&self) -> Timing<'_> {
-        let [warmup, duration] = [self.warmup, self.duration].map(|seconds| Duration::from_secs(seconds.into()));
+        let [warmup, duration] = [if self.backlog { 0 } else { self.warmup }, self.duration]
+            .map(|seconds| Duration::from_secs(seconds.into()));
         Timing { warmup, duration, faults: &self.faults }
     }
 

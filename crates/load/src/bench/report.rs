@@ -10,6 +10,7 @@ use super::fault_report::{FaultReport, summarize_faults};
 use super::injector::InjectedFault;
 use super::manifest::Node;
 use super::options::BenchOptions;
+use super::postgres::PostgresReport;
 use super::resources::{ResourceSamples, Usage};
 use super::tenant_report::TenantReport;
 use crate::statistics::{CheckCounts, DISRUPTION_THRESHOLD_US, Percentiles, SecondStatistics, Statistics};
@@ -22,6 +23,7 @@ pub(super) const HEALTHY_LATENCY_MS_MAX: f64 = 2_000.0;
 const ACKNOWLEDGED_SHARE_MIN: f64 = 0.99;
 
 pub struct Measurements {
+    pub postgres: Option<PostgresReport>,
     pub statistics: Statistics,
     pub tenant_statistics: Statistics,
     pub resources: ResourceSamples,
@@ -75,6 +77,7 @@ pub struct Report {
     pub reverted_delivery_share: f64,
     pub load_s: f64,
     pub open_tabs_s: f64,
+    pub postgres: Option<PostgresReport>,
     pub roles: BTreeMap<String, RoleReport>,
     pub nodes: BTreeMap<String, Usage>,
     pub failed_scrape_counts: BTreeMap<String, u32>,
@@ -134,6 +137,7 @@ fn is_service_node(node: &Node) -> bool {
 impl Report {
     pub fn new(options: &BenchOptions, measurements: Measurements) -> Self {
         let Measurements {
+            mut postgres,
             statistics,
             tenant_statistics,
             resources,
@@ -146,7 +150,14 @@ impl Report {
         let per_second = |count: u64| count as f64 / f64::from(options.duration);
         let summarize_node =
             |node: &Node| (node.name.clone(), resources.summarize_usage(|other| other.name == node.name));
-        let mut failures = list_failures(&statistics);
+        let mut failures = list_failed_checks(&statistics.checks);
+        match postgres.as_mut().and_then(|postgres| postgres.backlog.as_mut()) {
+            Some(backlog) => {
+                backlog.commits_per_s =
+                    Some(statistics.ack_latency.compute_percentiles().count as f64 / backlog.drain_s);
+            }
+            None => failures.extend(list_missed_deadlines(&statistics)),
+        }
         let faults = summarize_faults(options, &statistics, &resources.nodes, &injected_faults);
         failures.extend(faults.iter().filter_map(FaultReport::find_failure));
         let roles = summarize_roles(options, [&statistics, &tenant_statistics], &resources);
@@ -193,6 +204,7 @@ impl Report {
             reverted_delivery_share: divide_counts(counts.reverted_delivery_count, counts.delivery_count),
             load_s: load_time.as_secs_f64(),
             open_tabs_s: open_time.as_secs_f64(),
+            postgres,
             roles,
             nodes: resources.nodes.iter().map(summarize_node).collect(),
             workload: compare_workload(options, &statistics),
@@ -223,8 +235,8 @@ pub(super) fn list_failed_checks(checks: &CheckCounts) -> Vec<String> {
     counts.iter().filter(|entry| entry.0 > 0).map(|(count, name)| format!("{count} {name}")).collect()
 }
 
-fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Vec<String> {
-    let mut failures = list_failed_checks(checks);
+fn list_missed_deadlines(Statistics { workload, phases, .. }: &Statistics) -> Vec<String> {
+    let mut failures = Vec::new();
     let (commit_count, scheduled_count) =
         (workload.commit_count, workload.scheduled_commit_count - workload.cancelled_commit_count);
     if (commit_count as f64) < scheduled_count as f64 * ACKNOWLEDGED_SHARE_MIN {

@@ -6,6 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use indicatif::{BinaryBytes, DecimalBytes, HumanCount};
 
 use super::fault_report::{FaultReport, SlowestDeliveries};
+use super::postgres::PostgresReport;
 use super::report::{Incident, Report};
 use super::tenant_report::TenantReport;
 use crate::statistics::Percentiles;
@@ -29,6 +30,7 @@ impl Display for Summary<'_> {
         write_refusals(output, &report.refusal_counts)?;
         report.tenant.iter().try_for_each(|tenant| write_tenant(output, tenant))?;
         write_resources(output, report)?;
+        report.postgres.iter().try_for_each(|postgres| write_postgres(output, postgres))?;
         report.faults.iter().try_for_each(|fault| write_fault(output, fault))?;
         writeln!(output)?;
         report.incidents.iter().try_for_each(|incident| write_incident(output, incident))?;
@@ -140,6 +142,21 @@ fn write_resources(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         writeln!(output, "  failed scrapes of /metrics: {:?}", report.failed_scrape_counts)?;
     }
     Ok(())
+}
+
+fn write_postgres(output: &mut Formatter<'_>, PostgresReport { usage, backlog, .. }: &PostgresReport) -> fmt::Result {
+    let [cores, walsender_cores] = [usage.cores, usage.walsender_cores].map(format_number);
+    let lag = BinaryBytes(usage.slot_lag_bytes.unwrap_or(0).unsigned_abs());
+    writeln!(output, "\nPostgreSQL: {cores} cores, {walsender_cores} of them in the walsender; slot lag up to {lag}")?;
+    let Some(backlog) = backlog else { return Ok(()) };
+    writeln!(
+        output,
+        "Backlog: {} of WAL drained in {:.2} s ({:.2} s to reconnect), at {} commits/s",
+        BinaryBytes(backlog.wal_bytes),
+        backlog.drain_s,
+        backlog.reconnect_s,
+        format_number(backlog.commits_per_s)
+    )
 }
 
 fn write_fault(output: &mut Formatter<'_>, fault: &FaultReport) -> fmt::Result {

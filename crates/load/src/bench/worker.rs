@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep};
 use super::link::{Progress, WorkerMessage};
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
-use crate::session::{PrimaryClient, SessionHandle, load_shard};
+use crate::postgres::CommitConnection;
+use crate::session::{LoadTarget, PrimaryClient, SessionHandle, load_shard};
 use crate::statistics::{Merge, Statistics};
 use crate::workload::{Plan, Shard};
 
@@ -129,7 +130,9 @@ impl Worker<'_> {
         if let Some(tenant_index) = self.index.checked_sub(worker_count) {
             return vec![plan.create_tenant_shard(&self.options.workload, tenant_index)];
         }
-        let mut shards = vec![plan.create_shard(self.index, worker_count)];
+        let shard_count = self.options.get_shard_count();
+        let shard_indexes = (self.index..shard_count).step_by(worker_count);
+        let mut shards: Vec<_> = shard_indexes.map(|index| plan.create_shard(index, shard_count)).collect();
         if hot_view_tabs > 0 {
             shards.push(plan.create_hot_view_shard(((hot_view_tabs + self.index) / worker_count) as u32));
         }
@@ -139,13 +142,24 @@ impl Worker<'_> {
     async fn run_phases(&self, primary: Rc<PrimaryClient>, tab_tasks: &mut JoinSet<()>) -> anyhow::Result<Statistics> {
         let (shards, workload) = (self.create_shards(), &self.options.workload);
         let is_owner = |shard: &Shard| !shard.is_replicated || self.index == 0;
+        let load_target = match &self.options.postgres {
+            Some(address) => LoadTarget::Postgres(address.connect_client().await?),
+            None => LoadTarget::Primary(&primary),
+        };
+        let mut connections = Vec::new();
         let mut loaded_shards = Vec::new();
         for shard in &shards {
             let report_team = || {
                 self.loaded_team_count.update(|count| count + u64::from(!shard.is_replicated && shard.tenant.is_none()))
             };
-            loaded_shards.push(load_shard(shard, workload, is_owner(shard).then_some(&*primary), report_team).await?);
+            loaded_shards
+                .push(load_shard(shard, workload, is_owner(shard).then_some(&load_target), report_team).await?);
+            if let Some(address) = &self.options.postgres {
+                connections.push(CommitConnection::connect(address, shard.index).await?);
+            }
         }
+        drop(load_target);
+        let mut connections = connections.into_iter();
         self.pass_barrier().await?;
         let mut sessions = Vec::new();
         for (shard, loaded_shard) in shards.iter().zip(loaded_shards) {
@@ -160,10 +174,12 @@ impl Worker<'_> {
         let mut statistics = Statistics::default();
         let result = tokio::select! {
             biased;
-            (error, ..) = select_all(sessions.iter().map(|session| Box::pin(session.run_writer()))) => Err(error),
+            (error, ..) = select_all(sessions.iter().map(|session| Box::pin(session.run_writer(connections.next())))) => Err(error),
             result = self.measure_load(&sessions, &mut statistics) => result,
         };
         if let Err(error) = result {
+            // The coordinator may still expect this worker at the barrier.
+            ensure!(!self.options.backlog, "{error:#}");
             statistics.checks.aborted_worker_count += 1;
             statistics.error_messages.0.push(format!("worker {} stopped: {error:#}", self.index));
         }
@@ -187,6 +203,10 @@ impl Worker<'_> {
             statistics.final_counts.generator_memory_bytes = read_resident_bytes().unwrap_or(0);
         };
         tokio::join!(join_all(sessions.iter().map(|session| session.generate_load(&timing))), measure_resources);
+        try_join_all(sessions.iter().map(SessionHandle::finish_commits)).await?;
+        if self.options.backlog {
+            self.pass_barrier().await?;
+        }
         try_join_all(sessions.iter().map(|session| session.check_final_results(self.options.get_drain_timeout())))
             .await?;
         Ok(())

@@ -3,7 +3,7 @@
 mod error;
 mod gateway_socket;
 mod message;
-mod receive;
+pub(crate) mod receive;
 mod result;
 mod socket;
 mod state;

@@ -6,6 +6,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::primary::PrimaryClient;
 use crate::model::Team;
+use crate::postgres::copy_batch;
 use crate::workload::{LoadBatches, RowGenerator, Schema, Shard, WorkloadOptions, populate_normalized_tables};
 
 const BATCH_ROW_COUNT: usize = 5_000;
@@ -18,21 +19,35 @@ pub struct LoadedShard {
     pub request_bytes: u64,
 }
 
-/// Generates the rows of `shard`, and sends them to `primary` if it is given. Calls `report_team` after each team.
+pub enum LoadTarget<'a> {
+    Primary(&'a PrimaryClient),
+    Postgres(tokio_postgres::Client),
+}
+
+impl LoadTarget<'_> {
+    async fn send_batch(&self, body: Vec<u8>) -> anyhow::Result<()> {
+        match self {
+            Self::Primary(primary) => primary.post_request("/v1/load", body).await.map(drop),
+            Self::Postgres(client) => copy_batch(client, &body).await,
+        }
+    }
+}
+
+/// Generates the rows of `shard`, and sends them to `target` if it is given. Calls `report_team` after each team.
 pub async fn load_shard(
     shard: &Shard,
     options: &WorkloadOptions,
-    primary: Option<&PrimaryClient>,
+    target: Option<&LoadTarget<'_>>,
     mut report_team: impl FnMut(),
 ) -> anyhow::Result<LoadedShard> {
     let (mut loaded_shard, mut batches) = (LoadedShard::default(), LoadBatches::new(shard.schema));
     let mut requests = FuturesUnordered::new();
     let mut send_batches = async |batches: &mut LoadBatches, row_count_min, pending_count_max| {
         while let Some((row_count, body)) = batches.take_batch(row_count_min) {
-            let Some(primary) = primary else { continue };
+            let Some(target) = target else { continue };
             loaded_shard.row_count += row_count as u64;
             loaded_shard.request_bytes += body.len() as u64;
-            requests.push(primary.post_request("/v1/load", body));
+            requests.push(target.send_batch(body));
         }
         while requests.len() > pending_count_max {
             requests.next().await.transpose().context("the bulk load failed; the cluster must be empty")?;

@@ -6,6 +6,7 @@ mod antagonist;
 mod commits;
 mod connection;
 mod loader;
+mod postgres_writer;
 mod primary;
 mod tab;
 mod viewers;
@@ -28,7 +29,7 @@ use crate::model::{Digest, Model};
 use crate::statistics::{QueryChange, Schedule, Statistics};
 use crate::workload::{AntagonistPlan, Shard, Surge, Tenant, WorkloadOptions};
 use commits::CommitSource;
-pub use loader::{LoadedShard, load_shard};
+pub use loader::{LoadTarget, LoadedShard, load_shard};
 use primary::UNAVAILABILITY_TIMEOUT;
 pub use primary::{Endpoints, PrimaryClient, create_http_client};
 use viewers::Viewers;
@@ -230,18 +231,25 @@ impl SessionHandle {
         std::thread::sleep(self.clock.get_instant(tick_us).saturating_duration_since(Instant::now()));
     }
 
-    /// Waits for the last deliveries, then compares every final result. The writer must keep running meanwhile.
-    ///
-    /// No `sync` is sent before `drain_timeout`, because it could trigger a delivery that was otherwise missing.
-    pub async fn check_final_results(&self, drain_timeout: Duration) -> anyhow::Result<()> {
+    /// Waits until every commit is acknowledged.
+    pub async fn finish_commits(&self) -> anyhow::Result<()> {
         let is_acknowledged = |session: &mut Session| session.commits.list_unacknowledged().is_empty();
         ensure!(self.wait_until(UNAVAILABILITY_TIMEOUT, is_acknowledged).await, "commits remain unacknowledged");
         self.borrow_session().checker.finish_commits();
+        Ok(())
+    }
+
+    /// After `finish_commits`, waits for the last deliveries, then compares every final result. The writer must keep
+    /// running meanwhile.
+    ///
+    /// No `sync` is sent before `drain_timeout`, because it could trigger a delivery that was otherwise missing.
+    pub async fn check_final_results(&self, drain_timeout: Duration) -> anyhow::Result<()> {
         let is_drained = self.wait_until(drain_timeout, |session| session.is_drained()).await;
         if !is_drained {
             self.borrow_session().record_missing_deliveries();
         }
-        let final_version = self.primary.fetch_status().await?.version;
+        let acknowledged_version = self.borrow_session().checker.get_acknowledged_version();
+        let final_version = self.primary.wait_for_position(acknowledged_version.position).await?;
         let sync_timeout = if is_drained { drain_timeout } else { Duration::ZERO };
         let is_synced = self.wait_until(sync_timeout, |session| session.sync_tabs(final_version)).await;
         self.borrow_session().compare_final_results(final_version);

@@ -13,6 +13,7 @@ use serde::Deserialize;
 /// How long the cluster may refuse writes before the run is aborted.
 pub const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(120);
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const GET_TIMEOUT: Duration = Duration::from_secs(2);
 const POST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,6 +83,20 @@ impl PrimaryClient {
 
     pub async fn fetch_status(&self) -> anyhow::Result<Status> {
         self.send_request("/v1/status", |url| self.http.get(url).timeout(GET_TIMEOUT)).await
+    }
+
+    /// Returns the log's version once it reaches `position`, or has not changed for `UNAVAILABILITY_TIMEOUT`.
+    pub async fn wait_for_position(&self, position: u64) -> anyhow::Result<Version> {
+        let mut version = self.fetch_status().await?.version;
+        let mut change_time = Instant::now();
+        while version.position < position && change_time.elapsed() < UNAVAILABILITY_TIMEOUT {
+            tokio::time::sleep(POSITION_POLL_INTERVAL).await;
+            let previous_version = std::mem::replace(&mut version, self.fetch_status().await?.version);
+            if version != previous_version {
+                change_time = Instant::now();
+            }
+        }
+        Ok(version)
     }
 
     /// Posts `body` with a new idempotency key, and returns the resulting version.

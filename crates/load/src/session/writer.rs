@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use super::primary::{RETRY_INTERVAL, Refusal, UNAVAILABILITY_TIMEOUT};
 use super::{Session, SessionHandle};
 use crate::client::Socket;
+use crate::postgres::CommitConnection;
 
 /// The writer changes primary after this long without an acknowledgement.
 const ACK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,7 +55,11 @@ fn convert_interruption(error: impl Into<anyhow::Error>) -> StreamError {
 
 impl SessionHandle {
     /// Runs until the session cannot continue, and returns the cause.
-    pub async fn run_writer(&self) -> anyhow::Error {
+    pub async fn run_writer(&self, postgres: Option<CommitConnection>) -> anyhow::Error {
+        if let Some(connection) = postgres {
+            let Err(error) = self.write_to_postgres(connection).await;
+            return error;
+        }
         if self.borrow_session().commits.has_imports() {
             let Err(error) = self.post_transactions().await;
             return error;

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use super::{BOARDS_FILES, NORMALIZED_FILES};
 use crate::model::Table;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -14,6 +15,17 @@ pub enum Schema {
 }
 
 impl Schema {
+    /// Returns the tables, with the indexes that PostgreSQL itself would need for the queries.
+    pub fn format_postgres_ddl(self) -> String {
+        let (files, further_keys) = match self {
+            Self::Boards => (BOARDS_FILES.as_slice(), "users (team_id)"),
+            Self::Normalized => (NORMALIZED_FILES.as_slice(), "watchers (user_id)"),
+        };
+        let keys = ["issues (project_id)", "issues (assignee_id)", "comments (issue_id)", further_keys];
+        let (_, tables) = files.iter().find(|(name, _)| *name == "schema.sql").expect("each application has a schema");
+        format!("{tables}{}", keys.map(|key| format!("CREATE INDEX ON {key};")).concat())
+    }
+
     /// Returns the tables that transactions change.
     pub fn list_written_tables(self) -> &'static [Table] {
         match self {
