@@ -118,7 +118,8 @@ pub trait Node {
 pub struct Member {
     /// Stable across restarts. Placement hashes it.
     pub name: String,
-    /// The replicas of a partition are on different machines where possible.
+    /// The replicas of a partition are in different zones where possible, and else on different machines.
+    pub zone: String,
     pub machine: String,
     pub address: Address,
     pub state: MemberState,

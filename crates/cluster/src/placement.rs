@@ -1,8 +1,10 @@
 //! Assigns partitions to engines by rendezvous hashing.
 //!
 //! A partition ranks the engines by a hash of (partition, engine name). Its replicas are the top engine and the best
-//! one on another machine, or the second one if there is only one machine. The replicas are a pure function of the member
-//! list, and a change of one engine moves only that engine's share. Nodes whose lists disagree only waste work.
+//! one in another zone; with one zone, on another machine; and with one machine, the second one.
+//!
+//! The replicas are a pure function of the member list, and a change of one engine moves only that engine's share.
+//! Nodes whose lists disagree only waste work.
 
 use std::cmp::Reverse;
 
@@ -99,12 +101,13 @@ struct Candidate {
     member_index: usize,
     name_hash: u64,
     machine_hash: u64,
+    zone_hash: u64,
 }
 
 impl Candidate {
     fn new(member_index: usize, member: &Member) -> Self {
         let (name_hash, machine_hash) = (xxh3_64(member.name.as_bytes()), xxh3_64(member.machine.as_bytes()));
-        Self { member_index, name_hash, machine_hash }
+        Self { member_index, name_hash, machine_hash, zone_hash: xxh3_64(member.zone.as_bytes()) }
     }
 
     /// The SplitMix64 finalizer. It is a bijection, so engines with different name hashes never tie.
@@ -121,6 +124,7 @@ impl Candidate {
 struct Ranking {
     candidates: Vec<Candidate>,
     has_several_machines: bool,
+    has_several_zones: bool,
 }
 
 impl Ranking {
@@ -128,7 +132,8 @@ impl Ranking {
         let selected = members.iter().enumerate().filter(|(_, member)| is_candidate(member));
         let candidates: Vec<_> = selected.map(|(index, member)| Candidate::new(index, member)).collect();
         let has_several_machines = candidates.windows(2).any(|pair| pair[0].machine_hash != pair[1].machine_hash);
-        Self { candidates, has_several_machines }
+        let has_several_zones = candidates.windows(2).any(|pair| pair[0].zone_hash != pair[1].zone_hash);
+        Self { candidates, has_several_machines, has_several_zones }
     }
 
     fn list_name_hashes(&self) -> impl Iterator<Item = u64> {
@@ -137,7 +142,13 @@ impl Ranking {
 
     /// The two replicas of a partition are the best engines of its two best failure domains.
     fn get_failure_domain(&self, candidate: &Candidate) -> u64 {
-        if self.has_several_machines { candidate.machine_hash } else { candidate.name_hash }
+        if self.has_several_zones {
+            candidate.zone_hash
+        } else if self.has_several_machines {
+            candidate.machine_hash
+        } else {
+            candidate.name_hash
+        }
     }
 
     fn find_replicas(&self, partition: PartitionId) -> [Option<&Candidate>; 2] {
@@ -179,6 +190,7 @@ mod tests {
     fn build_members(engine_count: usize, machine_count: usize, state: MemberState) -> Vec<Member> {
         let build_member = |index| Member {
             name: format!("engine-{index}"),
+            zone: String::new(),
             machine: format!("machine-{}", index % machine_count),
             address: format!("127.0.0.1:{index}"),
             state,
@@ -204,6 +216,23 @@ mod tests {
         }
         assert_eq!(counts.len(), 24);
         assert!(counts.values().all(|count| (730..940).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn place_replicas_in_different_zones() {
+        let mut members = build_members(12, 6, MemberState::Ready);
+        for (index, member) in members.iter_mut().enumerate() {
+            member.zone = format!("zone-{}", index % 3);
+        }
+        let placement = Placement::new(&members);
+        for partition in (0..PARTITION_COUNT).map(PartitionId) {
+            let replicas: Vec<_> = placement.get_replicas(partition).collect();
+            assert_ne!(replicas[0].zone, replicas[1].zone);
+        }
+        assert_eq!(
+            placement.compute_loaded_partitions("engine-0", PARTITION_COUNT),
+            find_routed_partitions(&placement, "engine-0")
+        );
     }
 
     #[test]

@@ -9,6 +9,7 @@ const PARTITION_COUNT: u32 = 1000;
 fn create_placement(engine_count: usize, ready_count: usize) -> Placement {
     let build_member = |index| Member {
         name: format!("engine-{index}"),
+        zone: String::new(),
         machine: format!("machine-{index}"),
         address: format!("127.0.0.1:{index}"),
         state: if index < ready_count { MemberState::Ready } else { MemberState::Joining },

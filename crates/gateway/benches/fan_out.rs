@@ -142,7 +142,13 @@ fn start_driver(metrics: &GatewayMetrics) -> Driver {
     let gateway = Gateway::new(config, authenticator, metrics.clone(), NullTransport, 0, now);
     let mut driver =
         Driver { gateway, network: Network { now, fetches: vec![] }, version: Version::INITIAL, frontier: None };
-    let member = Member { name: "e".into(), machine: "m".into(), address: "a".into(), state: MemberState::Ready };
+    let member = Member {
+        name: "e".into(),
+        zone: String::new(),
+        machine: "m".into(),
+        address: "a".into(),
+        state: MemberState::Ready,
+    };
     driver.gateway.handle_members(&mut driver.network, &[member]);
     driver.gateway.poll(&mut driver.network);
     let context = LogContext {

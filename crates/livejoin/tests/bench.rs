@@ -201,6 +201,7 @@ async fn upgrade_a_zone_and_roll_it_back() {
     let arguments = "--duration=2 --zones=3 --data-dir=data --fault=0s:upgrade:next:zone";
     let report = run_bench(directory.path(), arguments).await;
     assert_eq!(report["error_messages"], json!([]));
+    assert!(report["cross_zone_bytes_per_s"].as_f64() > Some(1_000.0));
     let read_starts = || std::fs::read_to_string(directory.path().join("starts")).unwrap();
     let starts = "--name=log-0 engine-0\n--name=primary-0 engine-0\n--name=engine-0\n--name=gateway-0 engine-0\n";
     assert_eq!(read_starts(), starts);
@@ -222,6 +223,7 @@ async fn multiply_commits_and_churn_during_a_surge() {
     assert!((600..850).contains(&report["ack_latency_ms"]["count"].as_u64().unwrap()), "60 commits/s for 2 + 10 s");
     assert!(report["first_result_ms"]["count"].as_u64() > Some(150), "10 subscriptions/s for 2 + 30 s");
     assert_eq!(report["faults"][0]["duration_s"], 1.0);
+    assert_eq!(report["cross_zone_bytes_per_s"], 0.0);
     assert!(report["message_bytes_per_s"].as_f64() > Some(10_000.0));
     assert!(
         report["end_to_end_socket_latency_ms"]["p50"].as_f64().unwrap()

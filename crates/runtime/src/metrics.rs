@@ -15,6 +15,7 @@ pub(crate) struct RuntimeMetrics {
     pub is_ready: Gauge,
     pub sent_messages: Counter,
     pub sent_bytes: Counter,
+    pub cross_zone_sent_bytes: Counter,
     pub received_messages: Counter,
     pub received_bytes: Counter,
     pub duplicate_frames: Counter,
@@ -38,6 +39,7 @@ impl RuntimeMetrics {
         for (name, help, counter) in [
             ("livejoin_link_sent_messages", "Messages queued on links", &metrics.sent_messages),
             ("livejoin_link_sent_bytes", "Bytes written to links", &metrics.sent_bytes),
+            ("livejoin_link_cross_zone_sent_bytes", "Bytes written to other zones", &metrics.cross_zone_sent_bytes),
             ("livejoin_link_received_messages", "Messages received on links", &metrics.received_messages),
             ("livejoin_link_received_bytes", "Bytes read from links", &metrics.received_bytes),
             ("livejoin_link_duplicate_frames", "Frames dropped as duplicates", &metrics.duplicate_frames),

@@ -30,6 +30,10 @@ pub struct NodeOptions {
     #[arg(long, env = "LIVEJOIN_MACHINE", default_value_t = get_host_name(), value_parser = parse_name)]
     pub machine: String,
 
+    /// Failure domain above --machine; with several, the replicas of a partition are placed in different ones
+    #[arg(long, env = "LIVEJOIN_ZONE", value_name = "NAME", default_value = "default", value_parser = parse_name)]
+    pub zone: String,
+
     /// Address on which to accept other nodes' links (TCP) and gossip (UDP)
     #[arg(long, env = "LIVEJOIN_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     pub listen: SocketAddr,

@@ -23,7 +23,7 @@ pub struct Membership {
 
 fn create_member(node: usize, host: &Host, state: MemberState) -> Member {
     let machine = format!("machine-{}", node % MACHINE_COUNT);
-    Member { name: host.name.clone(), machine, address: get_address(node), state }
+    Member { name: host.name.clone(), zone: String::new(), machine, address: get_address(node), state }
 }
 
 fn list_true_members(cluster: &Cluster) -> Vec<Member> {

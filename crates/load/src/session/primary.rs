@@ -33,6 +33,7 @@ impl Endpoints {
         // The first choice depends only on the names.
         let create_member = |name: &String| Member {
             name: name.clone(),
+            zone: String::new(),
             machine: String::new(),
             address: Default::default(),
             state: MemberState::Ready,

@@ -92,7 +92,11 @@ async fn require_admin_token<N>(State(state): SharedState<N>, request: Request, 
 async fn serve_members<N>(State(state): SharedState<N>) -> Result<Response, NodeStoppedError> {
     let mut nodes = state.members.list_members().await?.live_nodes;
     nodes.sort_by(|left, right| (left.role, &left.name).cmp(&(right.role, &right.name)));
-    let describe_node = |Identity { name, role, machine, address, state, .. }| json!({"name": name, "role": role, "machine": machine, "address": address, "state": state});
+    let describe_node = |Identity { name, role, zone, machine, address, state, .. }| {
+        json!({
+            "name": name, "role": role, "zone": zone, "machine": machine, "address": address, "state": state
+        })
+    };
     Ok(Json(json!({"members": nodes.into_iter().map(describe_node).collect::<Vec<_>>()})).into_response())
 }
 

@@ -34,6 +34,7 @@ pub(crate) struct Identity {
     /// The first `generation` of this process.
     pub start_unix_time_us: u64,
     pub name: String,
+    pub zone: String,
     pub machine: String,
     pub role: Role,
     pub address: SocketAddr,
@@ -41,7 +42,7 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn new(name: &str, machine: &str, role: Role, address: SocketAddr, generation: u64) -> Self {
+    pub fn new(name: &str, zone: &str, machine: &str, role: Role, address: SocketAddr, generation: u64) -> Self {
         // Only an engine's readiness matters to other nodes.
         let state = if role == Role::Engine { NodeState::Joining } else { NodeState::Ready };
         Self {
@@ -49,6 +50,7 @@ impl Identity {
             generation,
             start_unix_time_us: generation,
             name: name.into(),
+            zone: zone.into(),
             machine: machine.into(),
             role,
             address,

@@ -62,7 +62,8 @@ mod tests {
     #[test]
     fn count_only_new_processes_within_the_window() {
         let address = "127.0.0.1:1".parse().unwrap();
-        let create_identity = |start_time| Identity::new("engine-0", "machine", Role::Engine, address, start_time);
+        let create_identity =
+            |start_time| Identity::new("engine-0", "zone", "machine", Role::Engine, address, start_time);
         let (mut history, now) = (StartHistory::default(), Instant::now());
         history.record_member(create_identity(1000), now);
         history.record_member(Identity { generation: 1001, ..create_identity(1000) }, now);

@@ -57,7 +57,7 @@ impl SimulatedCluster {
     fn build_node(&mut self, index: usize, generation: u64) -> SimulatedNode {
         let role = if index < SEED_COUNT { Role::Log } else { Role::Engine };
         let address = SocketAddr::from(([127, 0, 0, 1], index as u16));
-        let identity = Identity::new(&format!("node-{index}"), "machine", role, address, generation);
+        let identity = Identity::new(&format!("node-{index}"), "zone", "machine", role, address, generation);
         SimulatedNode {
             gossip: Gossip::new(identity, PROTOCOL_RANGE, self.random.random()),
             view: EngineView::default(),

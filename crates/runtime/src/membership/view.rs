@@ -75,7 +75,13 @@ fn build_member(engine: &Identity, has_ready_engine: bool) -> Member {
         NodeState::Ready => MemberState::Ready,
         NodeState::Draining => MemberState::Draining,
     };
-    Member { name: engine.name.clone(), machine: engine.machine.clone(), address: engine.address.to_string(), state }
+    Member {
+        name: engine.name.clone(),
+        zone: engine.zone.clone(),
+        machine: engine.machine.clone(),
+        address: engine.address.to_string(),
+        state,
+    }
 }
 
 /// Returns the delay until the next sync with a seed. It grows with `node_count`, which bounds the load on the seeds.

@@ -104,10 +104,13 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let advertised_address = resolve_advertised_address(options, link_address)?;
         tracing::info!(name = options.name, role = role.get_name(), %link_address, %http_address, "listening");
 
-        let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
-        let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
+        let metrics = RuntimeMetrics::register(&mut registry);
+        let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption)
+            .with_zone(&options.zone, metrics.cross_zone_sent_bytes.clone());
+        let identity =
+            Identity::new(&options.name, &options.zone, &options.machine, role, advertised_address, get_unix_time_us());
         let membership = Rc::new(MembershipService::new(options, identity, gossip_socket, authenticator.clone()));
-        let table = LinkTable::new(RuntimeMetrics::register(&mut registry), authenticator.clone());
+        let table = LinkTable::new(metrics, authenticator.clone());
         let local_handle = LocalHandle(Rc::new(Driver::new(node, table, authenticator.clone())));
         let (remote_handle, serve_calls) = RemoteHandle::new(local_handle.clone());
         let (node_list_requests, node_list_receiver) = mpsc::channel(1);

@@ -14,9 +14,12 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, ProtocolVersion};
+use prometheus_client::metrics::counter::Counter;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_util::io::InspectWriter;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Connection;
 use super::resolver::Resolver;
@@ -85,6 +88,7 @@ struct Hello {
     application_version: Option<ProtocolVersion>,
     purpose: Purpose,
     requests_encryption: bool,
+    zone_hash: u64,
     nonce: [u8; 32],
 }
 
@@ -92,7 +96,15 @@ impl Hello {
     fn encode(&self) -> Vec<u8> {
         let flags = [self.purpose as u8, self.requests_encryption.into()];
         let versions = [self.range.min, self.application_version.unwrap_or(0)];
-        [&MAGIC[..], &u32::from(self.range.max).to_le_bytes(), &versions, &flags, &self.nonce].concat()
+        [
+            &MAGIC[..],
+            &u32::from(self.range.max).to_le_bytes(),
+            &versions,
+            &flags,
+            &self.nonce,
+            &self.zone_hash.to_le_bytes(),
+        ]
+        .concat()
     }
 
     async fn receive(stream: &mut TcpStream) -> Result<Self, HandshakeError> {
@@ -117,6 +129,7 @@ impl Hello {
             purpose: purpose.ok_or(HandshakeError::UnknownProtocol)?,
             requests_encryption: encryption_flag == 1,
             nonce,
+            zone_hash: stream.read_u64_le().await?,
         })
     }
 }
@@ -126,6 +139,9 @@ pub(crate) struct Authenticator {
     key: [u8; 32],
     encryption: LinkEncryption,
     resolver: Resolver,
+    /// 0 for a command that is no member of the cluster.
+    zone_hash: u64,
+    cross_zone_sent_bytes: Counter,
     range: ProtocolRange,
     /// Shared by all clones. 0 stands for `None`.
     application_version: Arc<AtomicU8>,
@@ -137,9 +153,24 @@ impl Authenticator {
             key: cluster_secret.derive_key("livejoin link handshake v1"),
             encryption,
             resolver: Resolver::default(),
+            zone_hash: 0,
+            cross_zone_sent_bytes: Counter::default(),
             range: ProtocolRange::get_supported(),
             application_version: Arc::default(),
         }
+    }
+
+    pub fn with_zone(self, zone: &str, cross_zone_sent_bytes: Counter) -> Self {
+        Self { zone_hash: xxh3_64(zone.as_bytes()), cross_zone_sent_bytes, ..self }
+    }
+
+    /// Counts the bytes that are written to `connection`, if `peer` is a node of another zone.
+    fn count_cross_zone_bytes(&self, connection: Connection, peer: &Hello) -> Connection {
+        if peer.zone_hash == 0 || peer.zone_hash == self.zone_hash {
+            return connection;
+        }
+        let counter = self.cross_zone_sent_bytes.clone();
+        Box::new(InspectWriter::new(connection, move |bytes| _ = counter.inc_by(bytes.len() as u64)))
     }
 
     /// Sets what later hellos announce.
@@ -166,6 +197,7 @@ impl Authenticator {
             let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello, &binding);
             send_proof(&mut connection, client_proof).await?;
             verify_proof(&mut connection, server_proof).await?;
+            let connection = self.count_cross_zone_bytes(connection, &server_hello);
             Session::negotiate_versions(connection, &client_hello, &server_hello)
         })
         .await
@@ -180,6 +212,7 @@ impl Authenticator {
             // An invalid proof in return lets a misconfigured client report the cause.
             send_proof(&mut connection, if verdict.is_ok() { server_proof } else { [0; 32].into() }).await?;
             verdict?;
+            let connection = self.count_cross_zone_bytes(connection, &client_hello);
             Ok((Session::negotiate_versions(connection, &server_hello, &client_hello)?, client_hello.purpose))
         })
         .await
@@ -197,8 +230,14 @@ impl Authenticator {
         };
         let application_version =
             Some(self.application_version.load(Ordering::Relaxed)).filter(|version| *version != 0);
-        let hello =
-            Hello { range: self.range, application_version, purpose, requests_encryption, nonce: rand::random() };
+        let hello = Hello {
+            range: self.range,
+            application_version,
+            purpose,
+            requests_encryption,
+            zone_hash: self.zone_hash,
+            nonce: rand::random(),
+        };
         stream.write_all(&hello.encode()).await?;
         Ok([hello, Hello::receive(stream).await?])
     }

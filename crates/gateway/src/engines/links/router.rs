@@ -264,6 +264,7 @@ mod tests {
     fn create_router() -> (Router, [Address; 3]) {
         let create_member = |name: &str| Member {
             name: name.into(),
+            zone: String::new(),
             machine: name.into(),
             address: name.into(),
             state: MemberState::Ready,

@@ -186,6 +186,7 @@ impl Cluster {
         let metrics = GatewayMetrics::register(&mut Default::default());
         let create_member = |index: usize| Member {
             name: format!("engine-{index}"),
+            zone: String::new(),
             machine: format!("machine-{index}"),
             address: index.to_string(),
             state: MemberState::Ready,
