@@ -107,6 +107,7 @@ fn match_the_golden_placement() {
     let create_member = |index: usize| Member {
         name: format!("engine-{index}"),
         machine: format!("machine-{}", index % 4),
+        zone: format!("zone-{}", index % 2),
         address: String::new(),
         state: MemberState::Ready,
     };

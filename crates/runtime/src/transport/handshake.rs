@@ -382,6 +382,7 @@ mod tests {
             purpose,
             requests_encryption: true,
             nonce: [7; 32],
+            zone_hash: 300,
         });
         let format_hello = |hello: &Hello| {
             let [proof, _] =
