@@ -186,7 +186,8 @@ impl BenchOptions {
             FaultAction::Surge { kind: SurgeKind::Commits, factor, .. } => factor,
             _ => 1.0,
         });
-        let peak_rate = self.workload.get_commit_rate() * factors.fold(1.0, f64::max);
+        let peak_rate =
+            self.workload.get_commit_rate() * self.workload.commit_rate_factor * factors.fold(1.0, f64::max);
         let default_count = (peak_rate / COMMITS_PER_S_PER_POSTGRES_CONNECTION).ceil() as usize;
         self.postgres_connections.map_or(default_count, usize::from).max(self.get_worker_count())
     }
@@ -284,4 +285,18 @@ fn validate_fault_arguments(fault: &Fault, earlier_faults: &[Fault]) -> anyhow::
         _ => {}
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn open_postgres_connections_for_the_highest_commit_rate() {
+        let arguments = "bench --upstream=postgres --scale=0.01 --commit-rate-factor=3 --fault=1s:surge:commits:2:1s";
+        let matches = BenchOptions::augment_args(Command::new("bench")).get_matches_from(arguments.split(' '));
+        assert_eq!(BenchOptions::from_arg_matches(&matches).unwrap().get_shard_count(), 12);
+    }
 }
