@@ -2,6 +2,7 @@
 //!
 //! Other result columns end no subscription, since a reset carries them. A stricter guard ends those that it is meant to end.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use livejoin_data::DataType;
@@ -46,11 +47,9 @@ impl Application {
                 Ok(query) => describe_changes(previous_query, query),
                 Err(_) => vec!["is removed".to_owned()],
             };
-            for description in descriptions {
-                let change = BreakingChange { query_name: previous_query.name.clone(), description };
-                if !changes.contains(&change) {
-                    changes.push(change);
-                }
+            // A query and its guard can have the same change.
+            for description in BTreeSet::from_iter(descriptions) {
+                changes.push(BreakingChange { query_name: previous_query.name.clone(), description });
             }
         }
         if changes.is_empty() { Ok(()) } else { Err(BreakingChanges(changes)) }
