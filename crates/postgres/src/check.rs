@@ -73,6 +73,17 @@ pub async fn check_database(
     })
 }
 
+/// Compiles `source` as a source that has deployed it would now. A query that the catalog no longer supports is refused alone.
+pub async fn compile_against_catalog(
+    url: &PostgresUrl,
+    slot_name: &SlotName,
+    source: &ApplicationSource,
+) -> anyhow::Result<Application> {
+    let mut connection = Connection::open_for_queries(url, APPLICATION_NAME).await?;
+    let catalog = Catalog::read(&mut connection, slot_name, source).await?;
+    Ok(Application::clone(&Mapping::build_partial(catalog, source, &Schema::default())?.application))
+}
+
 /// Covers the administration functions that a source calls and the other checks do not.
 async fn check_function_privileges(connection: &mut Connection) -> Result<()> {
     let sql = "SELECT string_agg(oid::regprocedure::text, ', ') FROM pg_proc

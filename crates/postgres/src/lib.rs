@@ -46,7 +46,7 @@ mod status;
 mod tables;
 mod visibility;
 
-pub use check::{CheckReport, check_database};
+pub use check::{CheckReport, check_database, compile_against_catalog};
 pub use connection::PostgresUrl;
 pub use server::{SourceOptions, URL_VARIABLE, run_source};
 pub use setup::SlotName;

@@ -12,8 +12,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use livejoin_cluster::Role;
-use livejoin_runtime::{NodeOptions, NodeRuntime, RemoteHandle, Secret, build_error_response};
-use livejoin_sql::ApplicationSource;
+use livejoin_progress::Version;
+use livejoin_runtime::{Monitor, NodeOptions, NodeRuntime, RemoteHandle, Secret, build_error_response};
+use livejoin_sql::{ApplicationSource, BreakingChanges};
 use livejoin_writer::{ReplicaWorkers, RowFile, RowFileConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
@@ -25,7 +26,7 @@ use crate::metrics::SourceMetrics;
 use crate::session::{SessionConfig, run_sessions};
 use crate::settings::prefetch_zones;
 use crate::setup::SlotName;
-use crate::source::{Source, SourceConfig};
+use crate::source::{DeployError, Source, SourceConfig};
 use crate::standby_check::StandbyCheck;
 use crate::status::{StatusParameters, StatusService};
 
@@ -148,6 +149,7 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         url: session_config.url.clone(),
         session_runtime: session_runtime.handle().clone(),
         deploy_order: Mutex::new(()),
+        monitor: runtime.get_monitor(),
         source: runtime.get_remote_handle(),
         admin_token: options.node.admin_token.clone(),
         status_token: options.status_token,
@@ -187,6 +189,7 @@ struct Service {
     session_runtime: tokio::runtime::Handle,
     /// Keeps deploys in the order of their arrival while one measures time zones.
     deploy_order: Mutex<()>,
+    monitor: Arc<Monitor>,
     admin_token: Option<Secret>,
     status_token: Option<Secret>,
 }
@@ -208,6 +211,8 @@ struct DeployRequest {
     /// Ignored, since PostgreSQL keeps whatever the log drops.
     #[serde(default, rename = "drop")]
     _drop: Vec<String>,
+    /// `None` allows breaking changes only to queries without subscriptions.
+    allow_breaking: Option<bool>,
 }
 
 /// Answers once the files are deployed, which includes the copy of every table that lacks a column for them.
@@ -215,38 +220,53 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
     if let Some(refusal) = service.refuse_unauthorized(&headers) {
         return refusal;
     }
-    let DeployRequest { schema, queries, configuration, .. } = match serde_json::from_slice(&body) {
+    let DeployRequest { schema, queries, configuration, allow_breaking, .. } = match serde_json::from_slice(&body) {
         Ok(request) => request,
         Err(error) => return build_error_response(StatusCode::BAD_REQUEST, "invalid_request", &error.to_string()),
     };
-    let order_guard = service.deploy_order.lock().await;
-    let settings = service.source.call(|source, _| source.get_deployed_settings()).await.unwrap_or_default();
-    _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), queries.clone(), settings)).await;
     let files =
         ApplicationSource { schema_sql: schema.unwrap_or_default(), queries_sql: queries, config_toml: configuration };
+    let mut outcome = deploy_files(&service, files.clone(), allow_breaking == Some(true)).await;
+    if let (Ok(Err(DeployError::BreakingChanges(changes))), None) = (&outcome, allow_breaking)
+        && service.monitor.are_queries_unused(&changes.list_query_names()).await
+    {
+        outcome = deploy_files(&service, files, true).await;
+    }
+    match outcome {
+        Ok(Ok(version)) => Json(json!({"version": version})).into_response(),
+        Ok(Err(DeployError::InvalidApplication(message))) => {
+            build_error_response(StatusCode::BAD_REQUEST, "invalid_application", &message)
+        }
+        Ok(Err(DeployError::BreakingChanges(changes))) => {
+            build_error_response(StatusCode::BAD_REQUEST, BreakingChanges::ERROR_CODE, &changes.to_string())
+        }
+        Err(message) => build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
+    }
+}
+
+/// The outer error says that this source is not active.
+async fn deploy_files(
+    service: &Service,
+    files: ApplicationSource,
+    allow_breaking: bool,
+) -> Result<Result<Version, DeployError>, &'static str> {
+    let order_guard = service.deploy_order.lock().await;
+    let settings = service.source.call(|source, _| source.get_deployed_settings()).await.unwrap_or_default();
+    _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), files.queries_sql.clone(), settings)).await;
     let request = service.source.call(move |source, environment| {
         let generation = source.get_generation()?;
-        Some((generation, source.get_ingest(environment, generation)?.request_deploy(files)))
+        Some((generation, source.get_ingest(environment, generation)?.request_deploy(files, allow_breaking)))
     });
-    let Ok(Some((generation, id))) = request.await else {
-        return build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", "this source is a standby");
-    };
+    let (generation, id) = request.await.ok().flatten().ok_or("this source is a standby")?;
     drop(order_guard);
     loop {
         tokio::time::sleep(DEPLOY_POLL_INTERVAL).await;
         let poll = service.source.call(move |source, environment| {
             source.get_ingest(environment, generation).map(|mut ingest| ingest.take_deploy_outcome(id))
         });
-        match poll.await {
-            Ok(Some(None)) => {}
-            Ok(Some(Some(Ok(version)))) => return Json(json!({"version": version})).into_response(),
-            Ok(Some(Some(Err(message)))) => {
-                return build_error_response(StatusCode::BAD_REQUEST, "invalid_application", &message);
-            }
-            Ok(None) | Err(_) => {
-                let message = "this source became a standby, and the deploy may not have happened; repeat it";
-                return build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message);
-            }
+        let message = "this source became a standby, and the deploy may not have happened; repeat it";
+        if let Some(outcome) = poll.await.ok().flatten().ok_or(message)? {
+            return Ok(outcome);
         }
     }
 }

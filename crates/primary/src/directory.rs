@@ -46,15 +46,16 @@ impl Directory {
             tracing::error!(%error, "cannot deploy the application directory");
             self.error = Some(error);
         };
-        compile_source(&self.source, &[], None).map_err(record_error).ok()
+        compile_source(&self.source, &[], false, None).map_err(record_error).ok()
     }
 }
 
 /// Compiles the successor of `current`, which keeps its writer state. Fails if it lacks a stored table or column
-/// that `allowed_drops` does not name.
+/// that `allowed_drops` does not name, or if it could end subscriptions without `allow_breaking`.
 pub(crate) fn compile_source(
     source: &ApplicationSource,
     allowed_drops: &[String],
+    allow_breaking: bool,
     current: Option<&Application>,
 ) -> Result<Application, ApiError> {
     let mut application =
@@ -70,6 +71,9 @@ pub(crate) fn compile_source(
                 names.join(", "),
                 names.join(" --drop=")
             )));
+        }
+        if !allow_breaking {
+            application.check_compatibility(current)?;
         }
     }
     for warning in application.list_warnings() {

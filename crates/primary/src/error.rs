@@ -2,6 +2,7 @@
 
 use livejoin_data::EvaluationError;
 use livejoin_progress::Version;
+use livejoin_sql::BreakingChanges;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApiError {
@@ -24,6 +25,8 @@ pub enum ApiError {
     MissingValue { table: String, column: String },
     #[error("{0}")]
     InvalidApplication(String),
+    #[error(transparent)]
+    BreakingChanges(#[from] BreakingChanges),
     #[error("expected the header `Authorization: Bearer` with the value of LIVEJOIN_ADMIN_TOKEN")]
     Unauthorized,
     #[error("table \"{table}\" already has a row with key {key}")]
@@ -63,6 +66,7 @@ impl ApiError {
             Self::InvalidValue { .. } => (400, "invalid_value"),
             Self::NullValue { .. } | Self::MissingValue { .. } => (400, "null_value"),
             Self::InvalidApplication(_) => (400, "invalid_application"),
+            Self::BreakingChanges(_) => (400, BreakingChanges::ERROR_CODE),
             Self::Unauthorized => (401, "unauthorized"),
             Self::DuplicateKey { .. } => (409, "duplicate_key"),
             Self::MissingKey { .. } => (409, "missing_key"),

@@ -14,8 +14,8 @@ pub enum Request {
     /// Answered by `Reply::Status`.
     GetStatus,
     /// Answered by `Reply::Version`, as are the requests below. `allowed_drops` names the stored tables and columns
-    /// that `source` may lack, as `TABLE` or `TABLE.COLUMN`.
-    Deploy { source: ApplicationSource, allowed_drops: Vec<String> },
+    /// that `source` may lack, as `TABLE` or `TABLE.COLUMN`. Only with `allow_breaking` may it end subscriptions.
+    Deploy { source: ApplicationSource, allowed_drops: Vec<String>, allow_breaking: bool },
     /// Discards the commits above `position`.
     Rewind { timeline: u32, position: u64 },
     /// Lets a standby take over.

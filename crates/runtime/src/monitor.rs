@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use futures_util::future::join_all;
-use livejoin_monitor::{Answer, Collector, Round, Snapshot};
+use livejoin_monitor::{Answer, Collector, NodeState, Round, Snapshot};
 use livejoin_protocol::Address;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -40,14 +40,14 @@ impl MemberSource {
 }
 
 /// Dropping it ends the thread.
-pub(crate) struct Monitor {
+pub struct Monitor {
     requests: mpsc::Sender<()>,
     /// `None` while idle and until the second round.
     snapshots: watch::Receiver<Option<Arc<Snapshot>>>,
 }
 
 impl Monitor {
-    pub fn start(
+    pub(crate) fn start(
         members: MemberSource,
         authenticator: Authenticator,
         log_servers: Vec<Address>,
@@ -86,6 +86,15 @@ impl Monitor {
     pub async fn collect_snapshot(&self) -> Result<Arc<Snapshot>, NodeStoppedError> {
         self.wait_for_next_snapshot().await?;
         self.wait_for_next_snapshot().await
+    }
+
+    /// Returns true only if every engine is ready, and none has a view of a query in `query_names`.
+    pub async fn are_queries_unused(&self, query_names: &[String]) -> bool {
+        let Ok(snapshot) = self.collect_snapshot().await else { return false };
+        let mut engines = snapshot.nodes.iter().filter(|node| node.role == "engine").peekable();
+        engines.peek().is_some()
+            && engines.all(|engine| engine.state == NodeState::Ready)
+            && snapshot.queries.iter().all(|query| query.view_count == 0 || !query_names.contains(&query.name))
     }
 }
 

@@ -126,7 +126,7 @@ fn measure_stall_under_frequent_deploys(
             simulation.writers.send_control_request(&mut simulation.cluster, || {
                 let mut source = Variant::default().create_source(4);
                 source.queries_sql += &format!("\n-- name: added\nSELECT {deploy_number} AS number;");
-                Request::Deploy { source, allowed_drops: Vec::new() }
+                Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
             });
         }
         simulation.run_for(SECOND / 12);
@@ -347,7 +347,7 @@ fn resume_from_the_newest_base_after_a_rollback_restores_a_column() {
     simulation.writers.send_control_request(&mut simulation.cluster, || {
         let mut source = Variant::ALL_CHANGES.create_source(1);
         source.queries_sql = source.queries_sql.replace(", i.estimate", "");
-        Request::Deploy { source, allowed_drops: Vec::new() }
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     simulation.run_for(10 * SECOND);
     insert_many_issues(&mut simulation);
@@ -382,7 +382,7 @@ fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
     simulation.writers.send_control_request(&mut simulation.cluster, || {
         let mut source = Variant::default().create_source(1);
         source.queries_sql += "\n-- name: added\nSELECT count(*) FROM receipts;";
-        Request::Deploy { source, allowed_drops: Vec::new() }
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     simulation.run_for(2 * SECOND);
     let node = simulation.cluster.list_nodes(Role::Engine).start;

@@ -97,7 +97,7 @@ fn count_moves_during_index_build(build_duration: Duration) -> u64 {
         let page =
             "(SELECT * FROM issues WHERE team_id = :team_id ORDER BY assignee_id DESC, id LIMIT 1000) i GROUP BY";
         source.queries_sql = source.queries_sql.replace("issues WHERE team_id = :team_id GROUP BY", page);
-        Request::Deploy { source, allowed_drops: Vec::new() }
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     simulation.run_for(20 * SECOND);
 

@@ -122,7 +122,7 @@ fn answer_a_result_of_many_small_rows_while_large_results_are_unsent() {
     simulation.writers.send_control_request(&mut simulation.cluster, || {
         let mut source = Variant::default().create_source(4);
         source.queries_sql += "\n-- name: padded\nSELECT id, repeat('x', :length) FROM issues WHERE team_id = 1;";
-        Request::Deploy { source, allowed_drops: Vec::new() }
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     let create_issue = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 1), (Column::Priority, 1)]);
     simulation.writers.add_transaction(&mut simulation.history, (-100..0).map(create_issue).collect());

@@ -20,6 +20,10 @@ pub struct DeployOptions {
     #[arg(long = "drop", value_name = "TABLE[.COLUMN]")]
     allowed_drops: Vec<String>,
 
+    /// Deploy changes that end subscriptions, such as a removed query or a new parameter without a default
+    #[arg(long)]
+    allow_breaking: bool,
+
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -60,7 +64,7 @@ pub async fn run_deploy(options: DeployOptions) -> anyhow::Result<()> {
     if !primary.follows_postgres {
         source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
     }
-    let version = deploy_files(&primary, &source, &options.allowed_drops).await?;
+    let version = deploy_files(&primary, &source, &options.allowed_drops, options.allow_breaking).await?;
     println!("Deployed at version {version} on {}.", primary.url);
     Ok(())
 }
@@ -70,12 +74,14 @@ pub(super) async fn deploy_files(
     primary: &ActivePrimary,
     source: &ApplicationSource,
     allowed_drops: &[String],
+    allow_breaking: bool,
 ) -> anyhow::Result<Version> {
     let body = json!({
         "schema": source.schema_sql,
         "queries": source.queries_sql,
         "configuration": source.config_toml,
         "drop": allowed_drops,
+        "allow_breaking": allow_breaking,
     });
     let version = primary.post_request("admin/deploy", body).await?;
     if let Err(error) = primary.wait_for_gateways(version).await {

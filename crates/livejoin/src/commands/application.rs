@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use livejoin_postgres::{CheckReport, PostgresUrl, SlotName, check_database};
+use livejoin_postgres::{CheckReport, PostgresUrl, SlotName, check_database, compile_against_catalog};
 use livejoin_primary::list_dropped_objects;
 use livejoin_sql::{Application, ApplicationSource};
 
@@ -15,9 +15,12 @@ pub struct CheckOptions {
     /// The application directory, with schema.sql, queries.sql and optionally livejoin.toml
     #[arg(long = "app", value_name = "DIR", default_value = ".")]
     directory: PathBuf,
-    /// Also check that the rows stored under this earlier application directory can follow the changes
-    #[arg(long = "previous-app", value_name = "DIR", conflicts_with = "postgres")]
+    /// Also check that the subscriptions and stored rows of this earlier application directory can follow the changes
+    #[arg(long = "previous-app", value_name = "DIR")]
     previous_directory: Option<PathBuf>,
+    /// Accept changes that end subscriptions of the earlier application
+    #[arg(long, requires = "previous_directory")]
+    allow_breaking: bool,
     #[command(flatten)]
     upstream: UpstreamOptions,
 }
@@ -77,8 +80,14 @@ impl UpstreamOptions {
 }
 
 pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
-    let previous = options.previous_directory.as_deref().map(|directory| compile_directory(directory, None));
-    let previous = previous.transpose()?;
+    let previous = match (&options.previous_directory, &options.upstream.postgres) {
+        (None, _) => None,
+        (Some(directory), None) => Some(compile_directory(directory, None)?),
+        (Some(directory), Some(url)) => {
+            let source = ApplicationSource::read_with_optional_schema(directory)?;
+            Some(compile_against_catalog(url, &options.upstream.postgres_slot, &source).await?)
+        }
+    };
     let (application, row_counts) = match &options.upstream.postgres {
         Some(url) => {
             let report = compile_with_database(&options.directory, url, &options.upstream.postgres_slot).await?;
@@ -87,7 +96,9 @@ pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
         None => (compile_directory(&options.directory, previous.as_ref())?, BTreeMap::new()),
     };
     let (schema, queries) = (application.get_schema(), application.list_queries());
-    for name in previous.iter().flat_map(|previous| list_dropped_objects(previous.get_schema(), schema)) {
+    // PostgreSQL keeps whatever the log drops.
+    let stored_application = previous.iter().filter(|_| options.upstream.postgres.is_none());
+    for name in stored_application.flat_map(|previous| list_dropped_objects(previous.get_schema(), schema)) {
         eprintln!("warning: the stored values of {name} would be lost, so the deploy needs --drop={name}");
     }
     for warning in application.list_warnings() {
@@ -97,6 +108,9 @@ pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
         for reference in query.list_replicated_references(schema) {
             eprintln!("warning: query \"{}\": {reference}", query.name);
         }
+    }
+    if let Some(previous) = previous.filter(|_| !options.allow_breaking) {
+        application.check_compatibility(&previous)?;
     }
     write!(std::io::stdout(), "{}", application.describe_routings(&row_counts))?;
     Ok(writeln!(std::io::stdout(), "ok: {} tables, {} queries", schema.tables.len(), queries.len())?)

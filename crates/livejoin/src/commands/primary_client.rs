@@ -124,20 +124,31 @@ struct Answer {
     lsn_offset: Option<u64>,
 }
 
+/// The `error` of a writer's response.
+#[derive(Debug, Deserialize)]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+    #[serde(skip)]
+    status: reqwest::StatusCode,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} (status {})", self.message, self.status)
+    }
+}
+
 async fn read_answer<T: DeserializeOwned>(response: reqwest::Response) -> anyhow::Result<T> {
     #[derive(Deserialize)]
     #[serde(untagged)]
     enum Body<T> {
         Success(T),
-        Failure { error: Failure },
-    }
-    #[derive(Deserialize)]
-    struct Failure {
-        message: String,
+        Failure { error: Refusal },
     }
     let (url, status) = (response.url().clone(), response.status());
     match response.json().await.with_context(|| format!("{url} is not a primary's API (status {status})"))? {
         Body::Success(answer) => Ok(answer),
-        Body::Failure { error } => bail!("{} (status {status})", error.message),
+        Body::Failure { error } => bail!(Refusal { status, ..error }),
     }
 }

@@ -5,11 +5,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use livejoin_runtime::wait_for_termination;
-use livejoin_sql::ApplicationSource;
+use livejoin_sql::{ApplicationSource, BreakingChanges};
 
 use super::admin::deploy_files;
 use super::connection::Connection;
-use super::primary_client::find_active_primary;
+use super::primary_client::{Refusal, find_active_primary};
 use crate::local::{
     ADMIN_TOKEN_VARIABLE, ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME,
     read_secret,
@@ -59,7 +59,8 @@ fn differs_from_record(data_directory: &Path, source: &ApplicationSource) -> boo
     record.is_ok_and(|json| serde_json::from_slice(&json).ok().as_ref() != Some(source))
 }
 
-/// After a refusal, the cluster keeps running.
+/// After a refusal, the cluster keeps running. A breaking change is deployed and logged, since a developer who restarts the
+/// cluster with an edit expects to run that edit.
 async fn deploy_edit(
     data_directory: &Path,
     primary_urls: Vec<String>,
@@ -70,7 +71,16 @@ async fn deploy_edit(
         urls: primary_urls,
         admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)?,
     };
-    let deploy = async { deploy_files(&find_active_primary(&connection).await?, source, &[]).await };
+    let deploy = async {
+        let primary = find_active_primary(&connection).await?;
+        let result = deploy_files(&primary, source, &[], false).await;
+        let refusal = result.as_ref().err().and_then(|error| error.downcast_ref::<Refusal>());
+        let Some(refusal) = refusal.filter(|it| it.code == BreakingChanges::ERROR_CODE) else { return result };
+        for change in refusal.message.lines().skip(1) {
+            tracing::warn!("the edit ends the subscriptions of tabs that are still open: {}", change.trim());
+        }
+        deploy_files(&primary, source, &[], true).await
+    };
     match deploy.await {
         Ok(_) => record_files(data_directory, source),
         Err(error) => {

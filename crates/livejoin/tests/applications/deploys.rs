@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use futures_util::{SinkExt, StreamExt};
 use livejoin_load::client::{Outcome, ResetReason};
 use livejoin_progress::Version;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::support::{Cluster, History, build_insert, build_update};
+use crate::support::{Cluster, History, build_insert, build_update, create_token};
 use crate::{create_source, start_cluster};
 
 const OLD_SCHEMA: &str = "
@@ -87,7 +88,7 @@ async fn add_change_and_remove_queries_tables_and_columns() {
         let output = cluster
             .deploy_with_options(
                 &create_source(NEW_SCHEMA, NEW_QUERIES),
-                &["--drop=counters.obsolete", "--drop=drafts"],
+                &["--drop=counters.obsolete", "--drop=drafts", "--allow-breaking"],
             )
             .await;
         assert!(output.status.success(), "{output:?}");
@@ -138,4 +139,62 @@ async fn change_nothing_on_a_bad_deploy() {
     assert_eq!(check_history(&client.histories[&changed], &values), []);
     assert_eq!(client.histories[&changed].get_rows(), &json!([[values.len()]]));
     assert_eq!(client.histories[&removed].get_rows().as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn keep_subscriptions_resumes_and_one_shot_queries_when_a_parameter_has_a_default() {
+    let (cluster, version) = start_counter().await;
+    let mut client = cluster.connect_client(json!({}));
+    let id = client.subscribe("unchanged", json!({}));
+    client.receive_through(version).await;
+    let first_answer = subscribe_once(&cluster, json!({"id": 1, "query": "unchanged"})).await;
+    let add_filter = |annotation: &str| {
+        let statement = format!("{annotation}\nSELECT value FROM counters WHERE id = :id OR :id IS NULL");
+        create_source(OLD_SCHEMA, &OLD_QUERIES.replacen("SELECT value FROM counters", &statement, 1))
+    };
+    let message = String::from_utf8(cluster.deploy_application(&add_filter("")).await.stderr).unwrap();
+    assert!(message.contains(r#"query "unchanged" has the new parameter "id""#), "{message}");
+    let output = cluster.deploy_application(&add_filter("-- default: :id = NULL")).await;
+    assert!(output.status.success(), "{output:?}");
+
+    let version = cluster.commit_operations([build_update("counters", 1, json!({"value": 1}))]).await;
+    client.receive_through(version).await;
+    assert_eq!((client.histories[&id].get_error_code(), client.histories[&id].get_rows()), (None, &json!([[1]])));
+    let answer = cluster.run_query(json!({}), json!({"query": "unchanged", "minimum_version": version})).await;
+    assert!(answer.ends_with(r#""rows":[[1]]}"#), "{answer}");
+    let token = json!({"handle": first_answer["results"][0]["handle"], "version": first_answer["version"]});
+    let answer = subscribe_once(&cluster, json!({"id": 1, "query": "unchanged", "resume": token})).await;
+    assert_eq!(answer["results"][0]["reset"], "query_changed", "{answer}");
+    assert_eq!(Vec::from_iter(answer["results"][0]["insert"].as_object().unwrap().values()), [&json!([1])]);
+}
+
+/// Returns the answer to a `subscribe` with `entry` on a new connection.
+async fn subscribe_once(cluster: &Cluster, entry: Value) -> Value {
+    let url = cluster.get_gateway_url().replace("http", "ws") + "/v1/live";
+    let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
+    let hello = json!({"type": "hello", "token": create_token(json!({}))});
+    for message in [hello, json!({"type": "subscribe", "subscriptions": [entry]})] {
+        socket.send(message.to_string().into()).await.unwrap();
+    }
+    loop {
+        let message: Value = serde_json::from_slice(&socket.next().await.unwrap().unwrap().into_data()).unwrap();
+        if message["type"] == "subscribed" || message["type"] == "error" {
+            return message;
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuse_a_request_without_allow_breaking_only_if_it_ends_a_subscription() {
+    let (cluster, version) = start_counter().await;
+    let mut client = cluster.connect_client(json!({}));
+    client.subscribe("changed", json!({}));
+    client.receive_through(version).await;
+    let rename_query = async |name: &str| {
+        let body =
+            json!({"schema": OLD_SCHEMA, "queries": OLD_QUERIES.replace(&format!("name: {name}"), "name: other")});
+        cluster.post_to_primary("/v1/admin/deploy", body.to_string()).await
+    };
+    assert_eq!(rename_query("changed").await.unwrap_err()["code"], "breaking_change");
+    rename_query("removed").await.unwrap();
 }

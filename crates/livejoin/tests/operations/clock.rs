@@ -32,7 +32,7 @@ fn have_a_time_from_the_deploy_on_and_in_a_restored_log_without_a_writer() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
         std::fs::write(cluster.get_path("queries.sql"), QUERIES).unwrap();
-        cluster.run_command("deploy --app=.").await.unwrap();
+        cluster.run_command("deploy --app=. --allow-breaking").await.unwrap();
         check_time(&cluster, |_| true).await;
 
         cluster.run_command("backup --output=backup").await.unwrap();

@@ -75,8 +75,11 @@ fn report_no_deploy_as_served_before_the_gateway_has_it() {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
         let request =
             request.bearer_auth(create_token()).json(&serde_json::json!({"query": format!("query_{index}_0")}));
-        let output =
-            create_command(&cluster.get_path("")).args(["deploy", "--app"]).arg(application.path()).output().unwrap();
+        let output = create_command(&cluster.get_path(""))
+            .args(["deploy", "--allow-breaking", "--app"])
+            .arg(application.path())
+            .output()
+            .unwrap();
         assert!(output.status.success(), "{output:?}");
         let response = block_on(async { request.timeout(std::time::Duration::from_secs(90)).send().await }).unwrap();
         assert_ne!(response.status(), 404, "{output:?}");
@@ -126,4 +129,24 @@ fn resume_across_a_missed_change_a_copy_and_a_restart() {
     let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"], true);
     let message = "N151: a restarted engine resets a resume that has missed a change before the copy";
     assert_eq!(result["resumed"], true, "{message}: {result}");
+}
+
+#[test]
+fn refuse_a_breaking_change_in_check_and_deploy_but_not_at_a_restart_of_up() {
+    let database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);
+    let application = create_application("SELECT id FROM items WHERE team_id = :team_id");
+    let database_option = format!("--postgres={}", database.server.get_url());
+    for arguments in [&["check", "--previous-app=.", &database_option][..], &["deploy"]] {
+        let mut command = create_command(&cluster.get_path(""));
+        let output = command.args(arguments).arg("--app").arg(application.path()).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(r#"has the new parameter "team_id""#), "{message}");
+        check_release(&cluster, &database, 1);
+        let output = command.arg("--allow-breaking").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    cluster.restart(&create_query(2), || {});
+    check_release(&cluster, &database, 2);
+    cluster.wait_for_log_message("the edit ends the subscriptions");
 }

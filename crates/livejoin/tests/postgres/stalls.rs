@@ -410,7 +410,7 @@ fn check_a_standby_with_the_deployed_queries() {
     let mut fixture = Fixture::start("", "postgres");
     let application = create_application(QUERY);
     let mut command = create_command(&fixture.cluster.get_path(""));
-    assert!(command.args(["deploy", "--app"]).arg(application.path()).status().unwrap().success());
+    assert!(command.args(["deploy", "--allow-breaking", "--app"]).arg(application.path()).status().unwrap().success());
     fixture.database.execute("ALTER TABLE notes DROP name");
     let standby = fixture.cluster.spawn_source(&fixture.database.server.get_url());
     let url = format!("{}/v1/cluster", fixture.cluster.list_nodes()[0]["http_url"].as_str().unwrap());

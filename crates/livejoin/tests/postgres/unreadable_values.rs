@@ -319,7 +319,13 @@ fn read_an_omitted_value_once_a_deploy_drops_the_other_columns_of_its_row() {
     let mut client = database.server.connect();
     let deploy_queries = |queries_sql: &str| {
         write_query(&cluster.get_path(""), &format!("SELECT 1;\n-- name: tested\n{queries_sql}"));
-        assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+        assert!(
+            create_command(&cluster.get_path(""))
+                .args(["deploy", "--allow-breaking", "--app=."])
+                .status()
+                .unwrap()
+                .success()
+        );
     };
     // Without a partition column, the query reads a routing, which holds a copy of the value.
     fs::write(cluster.get_path("livejoin.toml"), "").unwrap();

@@ -260,7 +260,8 @@ async fn replicate_tables(
             let mut unpublished_ids = BTreeSet::new();
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && publish_tables(&mut session.control, &target, &config.slot_name).await.is_ok()
-                && link.call(move |ingest| ingest.adopt_deploy(id)).await?
+                && let application = target.application.clone()
+                && link.call(move |ingest| ingest.adopt_deploy(id, &application)).await?
             {
                 mapping = target;
                 sources.current = source;

@@ -163,7 +163,7 @@ impl SimulatedSource {
     pub fn request_deploy(&mut self, environment: &dyn Environment, files: ApplicationSource) {
         let generation = self.source.get_generation();
         if let Some(mut ingest) = generation.and_then(|generation| self.source.get_ingest(environment, generation)) {
-            ingest.request_deploy(files);
+            ingest.request_deploy(files, true);
         }
     }
 }

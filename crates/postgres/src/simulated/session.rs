@@ -167,7 +167,9 @@ impl Step<'_, '_> {
         match proof.and_then(|proof| self.pending_reload.clone().map_or(Ok(proof), Err)) {
             Ok(proof) => self.start_stream(compiled, Some(proof)),
             Err(reload) => {
-                if let Some((_, source)) = sources.target.take().filter(|(id, _)| self.ingest.adopt_deploy(*id)) {
+                if let (Some((id, Ok(target))), Some((_, source))) = (&compiled.target, sources.target.take())
+                    && self.ingest.adopt_deploy(*id, &target.application)
+                {
                     sources.current = source;
                 }
                 let step = ReloadStep::Fork(reload, self.read_wal_proof(&state, switch_lsn));

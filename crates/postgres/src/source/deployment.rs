@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use livejoin_data::TableId;
 use livejoin_progress::{ProtocolVersion, Version};
-use livejoin_sql::{Application, ApplicationSource, WriterState};
+use livejoin_sql::{Application, ApplicationSource, BreakingChanges, WriterState};
 
 use crate::generated::KnownExpressions;
 use crate::revision::TableRevision;
@@ -31,14 +31,26 @@ pub(crate) struct Sources {
     pub known_expressions: Option<KnownExpressions>,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum DeployError {
+    InvalidApplication(String),
+    BreakingChanges(BreakingChanges),
+}
+
+struct PendingDeploy {
+    id: DeployId,
+    files: ApplicationSource,
+    allow_breaking: bool,
+}
+
 pub(super) struct Deployment {
     deployed: ApplicationSource,
     /// Oldest first. Only the last one proceeds, and it replaces the others only if it succeeds.
-    pending: Vec<(DeployId, ApplicationSource)>,
+    pending: Vec<PendingDeploy>,
     /// The deploy that has replaced `deployed` since the last commit.
     promoted_id: Option<DeployId>,
     /// The ends of the deploys that were requested through the API, until they are fetched.
-    outcomes: BTreeMap<DeployId, Result<Version, String>>,
+    outcomes: BTreeMap<DeployId, Result<Version, DeployError>>,
     last_id: DeployId,
     /// A lower bound on the cluster version at which the session compiles the files.
     requested_cluster_version: ProtocolVersion,
@@ -64,7 +76,7 @@ impl Deployment {
     }
 
     pub fn get_sources(&self, is_first_deploy: bool) -> Sources {
-        let target = self.pending.last().cloned();
+        let target = self.pending.last().map(|deploy| (deploy.id, deploy.files.clone()));
         Sources {
             current: self.deployed.clone(),
             target,
@@ -76,14 +88,14 @@ impl Deployment {
     }
 
     pub fn get_pending_id(&self) -> Option<DeployId> {
-        self.pending.last().map(|(id, _)| *id)
+        self.pending.last().map(|deploy| deploy.id)
     }
 
     /// Suspends the pending deploy until this one has ended.
-    pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
+    pub fn request_deploy(&mut self, files: ApplicationSource, allow_breaking: bool) -> DeployId {
         tracing::info!("a deploy is pending");
         self.last_id.0 += 1;
-        self.pending.push((self.last_id, source));
+        self.pending.push(PendingDeploy { id: self.last_id, files, allow_breaking });
         self.has_new_sources = true;
         self.last_id
     }
@@ -99,8 +111,19 @@ impl Deployment {
         }
     }
 
-    pub fn fail_deploy(&mut self, error: String) {
-        if let Some((id, _)) = self.pending.pop() {
+    /// Returns whether the pending deploy, which compiles to `target`, may replace `current`. Otherwise it has failed.
+    pub fn admit_target(&mut self, target: &Application, current: Option<&Arc<Application>>) -> bool {
+        let is_checked = self.pending.last().is_some_and(|deploy| !deploy.allow_breaking);
+        let result = current.filter(|_| is_checked).map_or(Ok(()), |current| target.check_compatibility(current));
+        result.map_err(|changes| self.end_pending_deploy(DeployError::BreakingChanges(changes))).is_ok()
+    }
+
+    pub fn fail_deploy(&mut self, message: String) {
+        self.end_pending_deploy(DeployError::InvalidApplication(message));
+    }
+
+    fn end_pending_deploy(&mut self, error: DeployError) {
+        if let Some(PendingDeploy { id, .. }) = self.pending.pop() {
             self.outcomes.insert(id, Err(error));
             self.has_new_sources = true;
         }
@@ -108,9 +131,10 @@ impl Deployment {
 
     /// Makes the pending files the deployed ones.
     pub fn promote_pending(&mut self) {
-        let (id, files) = self.pending.pop().expect("a deploy is pending");
-        for (replaced_id, _) in self.pending.drain(..) {
-            self.outcomes.insert(replaced_id, Err("a later deploy has replaced this one".to_owned()));
+        let PendingDeploy { id, files, .. } = self.pending.pop().expect("a deploy is pending");
+        for replaced in self.pending.drain(..) {
+            let message = "a later deploy has replaced this one".to_owned();
+            self.outcomes.insert(replaced.id, Err(DeployError::InvalidApplication(message)));
         }
         self.deployed = files;
         self.promoted_id = Some(id);
@@ -129,7 +153,7 @@ impl Deployment {
     }
 
     /// Returns the outcome of the deploy `id` once it has failed, or is durable at `committed_version`.
-    pub fn take_outcome(&mut self, id: DeployId, committed_version: Version) -> Option<Result<Version, String>> {
+    pub fn take_outcome(&mut self, id: DeployId, committed_version: Version) -> Option<Result<Version, DeployError>> {
         let is_final = !self.outcomes.get(&id)?.as_ref().is_ok_and(|version| *version > committed_version);
         is_final.then(|| self.outcomes.remove(&id))?
     }
@@ -163,8 +187,8 @@ mod tests {
     #[test]
     fn continue_the_earlier_deploys_after_a_refused_one() {
         let mut deployment = Deployment::restore(None, &create_release(1));
-        let first_id = deployment.request_deploy(create_release(2));
-        deployment.request_deploy(create_release(3));
+        let first_id = deployment.request_deploy(create_release(2), false);
+        deployment.request_deploy(create_release(3), false);
         deployment.fail_deploy("invalid".to_owned());
         assert_eq!(deployment.get_pending_id(), Some(first_id));
         assert_eq!(deployment.take_outcome(first_id, Version::INITIAL), None);
@@ -173,8 +197,8 @@ mod tests {
     #[test]
     fn replace_the_earlier_deploys_by_a_successful_one() {
         let mut deployment = Deployment::restore(None, &create_release(1));
-        let first_id = deployment.request_deploy(create_release(2));
-        deployment.request_deploy(create_release(3));
+        let first_id = deployment.request_deploy(create_release(2), false);
+        deployment.request_deploy(create_release(3), false);
         deployment.promote_pending();
         assert_eq!(deployment.get_pending_id(), None);
         assert!(deployment.take_outcome(first_id, Version::INITIAL).unwrap().is_err());

@@ -7,7 +7,7 @@ use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
 
 use super::checkpoint::{StoredTable, TableState};
-use super::deployment::{DeployId, Sources};
+use super::deployment::{DeployError, DeployId, Sources};
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
@@ -70,12 +70,13 @@ impl Ingest<'_> {
         }
     }
 
-    /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile.
+    /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile or is not admitted.
     pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> Mappings {
         let deployment = &mut self.active.deployment;
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
         let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
+        let target = target.filter(|it| deployment.admit_target(&it.application, self.replica.get_application()));
         Mappings { current: sources.current, target }
     }
 
@@ -97,12 +98,12 @@ impl Ingest<'_> {
         self.active.update_revisions();
     }
 
-    pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
+    pub fn request_deploy(&mut self, source: ApplicationSource, allow_breaking: bool) -> DeployId {
         self.clear_target();
-        self.active.deployment.request_deploy(source)
+        self.active.deployment.request_deploy(source, allow_breaking)
     }
 
-    pub fn take_deploy_outcome(&mut self, id: DeployId) -> Option<Result<Version, String>> {
+    pub fn take_deploy_outcome(&mut self, id: DeployId) -> Option<Result<Version, DeployError>> {
         self.active.deployment.take_outcome(id, self.writer.get_committed_state().head.version)
     }
 

@@ -35,7 +35,7 @@ use serde_json::json;
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot};
 use self::cleanup::Cleanup;
 use self::deployment::Deployment;
-pub(crate) use self::deployment::Sources;
+pub(crate) use self::deployment::{DeployError, Sources};
 use self::handover::Handover;
 pub(crate) use self::history::{FollowedServer, LsnOutcome, LsnRequest, PrimaryProbe, SampledCommit};
 use self::ingest::Active;

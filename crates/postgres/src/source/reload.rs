@@ -92,9 +92,11 @@ impl Ingest<'_> {
         self.deploy_application(application.expect("the queries were split before"), position);
     }
 
-    /// Makes a reload copy the tables of the pending deploy `id`. Returns false if it is no longer pending.
-    pub fn adopt_deploy(&mut self, id: DeployId) -> bool {
-        let is_pending = self.active.deployment.get_pending_id() == Some(id);
+    /// Makes a reload copy the tables of the pending deploy `id`. Returns false if it is no longer pending, or if
+    /// its application `target` is not admitted.
+    pub fn adopt_deploy(&mut self, id: DeployId, target: &Application) -> bool {
+        let is_pending = self.active.deployment.get_pending_id() == Some(id)
+            && self.active.deployment.admit_target(target, self.replica.get_application());
         if is_pending {
             self.active.deployment.promote_pending();
         }

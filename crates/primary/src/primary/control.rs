@@ -73,9 +73,13 @@ impl<Caller> Primary<Caller> {
             Request::Deploy { .. } if self.queue.postponed_deploy.is_some() => {
                 Err(ApiError::Unavailable("an earlier deploy is building its routings"))
             }
-            Request::Deploy { source, allowed_drops } => {
-                let target =
-                    compile_source(source, allowed_drops, self.node.replica.get_application().map(Arc::as_ref));
+            Request::Deploy { source, allowed_drops, allow_breaking } => {
+                let target = compile_source(
+                    source,
+                    allowed_drops,
+                    *allow_breaking,
+                    self.node.replica.get_application().map(Arc::as_ref),
+                );
                 let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
                 else {
                     self.queue.postponed_deploy = Some(queued);

@@ -12,7 +12,6 @@ use axum::{Json, Router};
 use livejoin_runtime::build_error_response;
 use livejoin_sql::ApplicationSource;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -29,8 +28,8 @@ pub(super) fn build_router(service: Arc<Service>) -> Router {
         .route("/v1/transactions/stream", get(super::stream::serve_upgrade))
         .route("/v1/load", post(|state, headers, body| serve_commit(state, headers, body, Format::Load)))
         .route("/v1/status", get(serve_status))
-        .route("/v1/admin/deploy", post(serve_control::<DeployJson>))
-        .route("/v1/admin/rewind", post(serve_control::<RewindJson>))
+        .route("/v1/admin/deploy", post(serve_deploy))
+        .route("/v1/admin/rewind", post(serve_rewind))
         .route("/v1/admin/failover", post(serve_failover))
         .route_layer(from_fn_with_state(service.clone(), authorize_request))
         .with_state(service)
@@ -80,13 +79,25 @@ async fn serve_status(State(service): State<Arc<Service>>) -> HttpResult {
     execute_request(&service, Request::GetStatus, service.capacity.reserve_bytes(0).await).await
 }
 
-async fn serve_control<Json: DeserializeOwned + Into<Request>>(
-    State(service): State<Arc<Service>>,
-    body: Body,
-) -> HttpResult {
+async fn serve_deploy(State(service): State<Arc<Service>>, body: Body) -> HttpResult {
     let (json, capacity) = read_body(&service.capacity, body).await?;
-    let request = serde_json::from_slice::<Json>(&json)?.into();
-    execute_request(&service, request, capacity).await
+    let DeployJson { schema, queries, configuration, drop, allow_breaking } = serde_json::from_slice(&json)?;
+    let source = ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration };
+    let create_request =
+        |allow_breaking| Request::Deploy { source: source.clone(), allowed_drops: drop.clone(), allow_breaking };
+    let result = execute_request(&service, create_request(allow_breaking == Some(true)), capacity).await;
+    if let (Err(ApiError::BreakingChanges(changes)), None) = (&result, allow_breaking)
+        && service.monitor.are_queries_unused(&changes.list_query_names()).await
+    {
+        return execute_request(&service, create_request(true), service.capacity.reserve_bytes(0).await).await;
+    }
+    result
+}
+
+async fn serve_rewind(State(service): State<Arc<Service>>, body: Body) -> HttpResult {
+    let (json, capacity) = read_body(&service.capacity, body).await?;
+    let RewindJson { timeline, position } = serde_json::from_slice(&json)?;
+    execute_request(&service, Request::Rewind { timeline, position }, capacity).await
 }
 
 async fn serve_failover(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> HttpResult {
@@ -110,13 +121,8 @@ struct DeployJson {
     configuration: Option<String>,
     #[serde(default)]
     drop: Vec<String>,
-}
-
-impl From<DeployJson> for Request {
-    fn from(DeployJson { schema, queries, configuration, drop }: DeployJson) -> Self {
-        let source = ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration };
-        Self::Deploy { source, allowed_drops: drop }
-    }
+    /// `None` allows breaking changes only to queries without subscriptions.
+    allow_breaking: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -124,12 +130,6 @@ impl From<DeployJson> for Request {
 struct RewindJson {
     timeline: u32,
     position: u64,
-}
-
-impl From<RewindJson> for Request {
-    fn from(RewindJson { timeline, position }: RewindJson) -> Self {
-        Self::Rewind { timeline, position }
-    }
 }
 
 #[derive(Deserialize)]

@@ -15,7 +15,7 @@ use anyhow::Context;
 use livejoin_cluster::{Role, create_latency_histogram};
 use livejoin_data::Schema;
 use livejoin_protocol::record::REPLICA_COUNT;
-use livejoin_runtime::{NodeOptions, NodeRuntime, RemoteHandle, Secret};
+use livejoin_runtime::{Monitor, NodeOptions, NodeRuntime, RemoteHandle, Secret};
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
@@ -98,6 +98,7 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let (encoding_sender, encoding) = watch::channel(None);
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
+        monitor: runtime.get_monitor(),
         encoding,
         capacity: Capacity::new(),
         admin_token: options.node.admin_token.clone(),
@@ -203,6 +204,7 @@ struct Caller {
 /// The access of HTTP handlers to the state machine.
 struct Service {
     primary: RemoteHandle<Primary<Caller>>,
+    monitor: Arc<Monitor>,
     encoding: watch::Receiver<Option<Encoding>>,
     capacity: Capacity,
     admin_token: Option<Secret>,

@@ -8,7 +8,9 @@ use crate::cluster::{Cluster, SCHEMA_SQL, SERVER_COUNT, create_application, crea
 fn deploy_query(cluster: &mut Cluster, query_sql: &str) {
     let mut source = create_application(SCHEMA_SQL, "original");
     source.queries_sql += &format!("\n-- name: is_due\n{query_sql} AS is_due;");
-    cluster.execute_request(Request::Deploy { source, allowed_drops: Default::default() }).unwrap();
+    cluster
+        .execute_request(Request::Deploy { source, allowed_drops: Default::default(), allow_breaking: true })
+        .unwrap();
 }
 
 fn read_stored_time(cluster: &mut Cluster) -> Option<i64> {

@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, cre
 
 fn create_deploy(schema_sql: &str, allowed_drops: &[&str]) -> Request {
     let allowed_drops = allowed_drops.iter().map(|name| name.to_string()).collect();
-    Request::Deploy { source: create_application(schema_sql, "deployed"), allowed_drops }
+    Request::Deploy { source: create_application(schema_sql, "deployed"), allowed_drops, allow_breaking: true }
 }
 
 fn get_query_name(cluster: &mut Cluster) -> String {
@@ -129,7 +129,13 @@ fn deploy_a_fan_out_route_to_a_table_that_the_current_queries_replicate() {
     for primary in &mut cluster.primaries {
         primary.set_fan_out_limits(FanOutLimits { row_count_min: 1, ..FanOutLimits::default() });
     }
-    cluster.execute_request(Request::Deploy { source: create_source("owners"), allowed_drops: Vec::new() }).unwrap();
+    cluster
+        .execute_request(Request::Deploy {
+            source: create_source("owners"),
+            allowed_drops: Vec::new(),
+            allow_breaking: true,
+        })
+        .unwrap();
     assert_eq!(get_query_name(&mut cluster), "owners");
     cluster.wait_until(|cluster| {
         cluster.primaries[0].get_schema().unwrap().routings.iter().any(|routing| !routing.needs_backfill())

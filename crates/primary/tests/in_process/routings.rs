@@ -15,7 +15,7 @@ fn start_with_routing(seed: u64) -> Cluster {
     cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
     let queries_sql = "-- name: titles\nSELECT title FROM issues WHERE priority = :priority;".to_owned();
     let source = ApplicationSource { queries_sql, ..create_application(SCHEMA_SQL, "") };
-    cluster.execute_request(Request::Deploy { source, allowed_drops: Vec::new() }).unwrap();
+    cluster.execute_request(Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }).unwrap();
     assert_eq!(count_complete_routings(&cluster), 1);
     cluster
 }

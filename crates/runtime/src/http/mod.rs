@@ -27,7 +27,7 @@ use crate::report::Reporter;
 struct EndpointState<N> {
     reporter: Arc<Reporter<N>>,
     members: MemberSource,
-    monitor: Monitor,
+    monitor: Arc<Monitor>,
 }
 
 type SharedState<N> = State<Arc<EndpointState<N>>>;
@@ -35,7 +35,7 @@ type SharedState<N> = State<Arc<EndpointState<N>>>;
 pub(crate) fn build_router<N: Node + 'static>(
     reporter: Arc<Reporter<N>>,
     members: MemberSource,
-    monitor: Monitor,
+    monitor: Arc<Monitor>,
 ) -> Router {
     let state = Arc::new(EndpointState { reporter, members, monitor });
     Router::new()

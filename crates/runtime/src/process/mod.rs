@@ -87,6 +87,7 @@ pub struct NodeRuntime<N> {
     local_handle: LocalHandle<N>,
     remote_handle: RemoteHandle<N>,
     membership: Rc<MembershipService>,
+    monitor: Arc<Monitor>,
     poll_hook: PollHook<N>,
     http_server: Option<HttpServer>,
     /// Aborted when the runtime is dropped.
@@ -115,16 +116,24 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let (remote_handle, serve_calls) = RemoteHandle::new(local_handle.clone());
         let (node_list_requests, node_list_receiver) = mpsc::channel(1);
         let members = MemberSource(node_list_requests);
-        let monitor = Monitor::start(members.clone(), authenticator, options.log_servers.clone())?;
+        let monitor = Arc::new(Monitor::start(members.clone(), authenticator, options.log_servers.clone())?);
         let reporter = Arc::new(Reporter { options: options.clone(), role, registry, handle: remote_handle.clone() });
-        let router = crate::http::build_router(reporter.clone(), members, monitor);
+        let router = crate::http::build_router(reporter.clone(), members, monitor.clone());
 
         let mut tasks = JoinSet::new();
         tasks.spawn_local(serve_calls);
         tasks.spawn_local(accept_connections(local_handle.0.clone(), membership.clone(), reporter, link_listener));
         tasks.spawn_local(run_membership(local_handle.clone(), membership.clone(), node_list_receiver));
         let http_server = Some(HttpServer { listener: http_listener, tls, router });
-        Ok(Self { local_handle, remote_handle, membership, poll_hook: Box::new(|_, _| {}), http_server, tasks })
+        Ok(Self {
+            local_handle,
+            remote_handle,
+            membership,
+            monitor,
+            poll_hook: Box::new(|_, _| {}),
+            http_server,
+            tasks,
+        })
     }
 
     pub fn get_local_handle(&self) -> LocalHandle<N> {
@@ -133,6 +142,10 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     pub fn get_remote_handle(&self) -> RemoteHandle<N> {
         self.remote_handle.clone()
+    }
+
+    pub fn get_monitor(&self) -> Arc<Monitor> {
+        self.monitor.clone()
     }
 
     pub fn create_peers(&self) -> Peers {

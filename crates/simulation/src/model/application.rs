@@ -141,7 +141,11 @@ impl Variant {
     }
 
     pub fn create_deploy(self, partition_count: u32) -> Request {
-        Request::Deploy { source: self.create_source(partition_count), allowed_drops: vec!["issues.estimate".into()] }
+        Request::Deploy {
+            source: self.create_source(partition_count),
+            allowed_drops: vec!["issues.estimate".into()],
+            allow_breaking: true,
+        }
     }
 
     /// Omits the schema, which is that of the modeled PostgreSQL.

@@ -35,7 +35,7 @@ pub fn start_single_engine(config: SimulationConfig) -> Simulation {
     simulation.writers.send_control_request(&mut simulation.cluster, || {
         let mut source = Variant::default().create_source(1);
         source.queries_sql += QUERIES_SQL;
-        Request::Deploy { source, allowed_drops: Vec::new() }
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     simulation.run_for(Duration::from_secs(1));
     simulation
