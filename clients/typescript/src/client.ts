@@ -277,6 +277,8 @@ export class LiveClient {
       this.#store.suspendSubscription(message.id, { cause: message.cause, message: message.message });
     } else if (message.type === "gaps") {
       this.#waiters.handleGaps(message.gaps);
+    } else if (message.type === "deployed") {
+      this.#store.handleDeploy();
     } else if (message.type === "rewound") {
       this.#store.handleRewound(message.version);
       this.#waiters.handleRewound(message.version);

@@ -45,6 +45,7 @@ export type ServerMessage =
   | { type: "gaps"; gaps: PositionGap[] }
   | ({ type: "stale" } & Staleness)
   | { type: "current" }
+  | { type: "deployed" }
   | ({ type: "suspended"; id: number } & Staleness)
   | { type: "heartbeat"; next_bytes?: number }
   | { type: "refreshed"; expires_at: number }

@@ -32,6 +32,9 @@ const RETENTION_MS = 1_000;
 const ACCESS_RETRY_INITIAL_MS = 1_000;
 const ACCESS_RETRY_MAX_MS = 15_000;
 
+/** The bound on the random delay from a deploy to the retry of the failed queries. It spreads the requests of all tabs. */
+const DEPLOY_RETRY_MAX_MS = 2_000;
+
 interface Subscription {
   readonly key: string;
   readonly query: string;
@@ -55,6 +58,8 @@ interface Subscription {
   /** Its id on the current connection. Ids are never reused, since late messages may name an ended subscription. */
   id?: number;
   removalTimer?: ReturnType<typeof setTimeout>;
+  /** Set from a deploy until the retry of its error. */
+  deployRetryTimer?: ReturnType<typeof setTimeout>;
   /** Set from a `forbidden` error until the next result. */
   accessRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
 }
@@ -216,6 +221,20 @@ export class ResultStore {
     this.#failSubscription(subscription, error);
   }
 
+  /** Requests each failed query once more. Its result stays an error until a request succeeds. */
+  handleDeploy(): void {
+    const delayMs = DEPLOY_RETRY_MAX_MS * Math.random();
+    for (const subscription of this.#subscriptionsByKey.values()) {
+      const isEnded = () => subscription.result.error && subscription.id === undefined && !subscription.minimumVersion;
+      if (!isEnded()) continue;
+      subscription.deployRetryTimer ??= setTimeout(() => {
+        cancelDeployRetry(subscription);
+        if (isEnded()) subscription.isRequestDue = true;
+        this.#scheduleRequests();
+      }, delayMs);
+    }
+  }
+
   /** Marks all rows as stale. With `isRefusal`, ends all subscriptions with `error` until the next connection. */
   handleDisconnect(error: LiveError, isRefusal: boolean): void {
     this.#subscriptionsById.clear();
@@ -224,6 +243,7 @@ export class ResultStore {
     for (const subscription of this.#subscriptionsByKey.values()) {
       Object.assign(subscription, { id: undefined, isRequestDue: true });
       clearTimeout(subscription.accessRetry?.timer);
+      cancelDeployRetry(subscription);
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
       if (!subscription.result.rows) dropRows(subscription);
@@ -318,7 +338,8 @@ export class ResultStore {
     subscription.accessRetry = { delayMaxMs, timer: setTimeout(requestResult, (delayMaxMs * (1 + Math.random())) / 2) };
   }
 
-  #removeSubscription({ key, id, accessRetry, removalTimer }: Subscription): void {
+  #removeSubscription({ key, id, accessRetry, deployRetryTimer, removalTimer }: Subscription): void {
+    clearTimeout(deployRetryTimer);
     clearTimeout(removalTimer);
     clearTimeout(accessRetry?.timer);
     this.#subscriptionsByKey.delete(key);
@@ -363,6 +384,11 @@ export class ResultStore {
     subscription.result = result;
     this.#changedSubscriptions.add(subscription);
   }
+}
+
+function cancelDeployRetry(subscription: Subscription): void {
+  clearTimeout(subscription.deployRetryTimer);
+  subscription.deployRetryTimer = undefined;
 }
 
 function dropRows(subscription: Subscription): void {

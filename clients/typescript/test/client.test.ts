@@ -100,6 +100,29 @@ describe("results", () => {
     expect(requestSeconds.length).toBeLessThan(20);
   });
 
+  test("a query that a deploy ended is requested once after each later deploy", async () => {
+    const { socket, first } = await createLiveClient();
+    async function takeRequestsAfterDelay() {
+      await vi.advanceTimersByTimeAsync(2_000);
+      return socket.takeMessages();
+    }
+    const createRequest = (id: number) => ({ type: "subscribe", subscriptions: [{ id, query: "first", params: {} }] });
+    socket.emitMessage({ type: "deployed" });
+    socket.emitMessage({ type: "error", id: 1, code: "unknown_query", message: "not defined" });
+    expect(await takeRequestsAfterDelay()).toEqual([]);
+
+    socket.emitMessage({ type: "deployed" });
+    socket.emitMessage({ type: "deployed" });
+    expect(await takeRequestsAfterDelay()).toEqual([createRequest(3)]);
+    socket.emitMessage({ type: "error", id: 3, code: "invalid_params", message: "a parameter is missing" });
+    expect(await takeRequestsAfterDelay()).toEqual([]);
+
+    socket.emitMessage({ type: "deployed" });
+    expect(await takeRequestsAfterDelay()).toEqual([createRequest(4)]);
+    socket.emitSubscribed([1, 20], buildResult(4, 5));
+    expect(first.results.map(({ status }) => status)).toEqual(["loading", "live", "error", "error", "live"]);
+  });
+
   test("a forbidden query without a listener is no longer requested", async () => {
     const { socket, first } = await createLiveClient();
     first.unsubscribe();

@@ -132,6 +132,33 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
     expect(fetched.rows).toEqual(rows);
   });
 
+  test("a list stays live through an additive deploy, and returns after a breaking one is undone", async () => {
+    const owner = `${name} deploys`;
+    const ids = [nextCardId++, nextCardId++];
+    await commitOperations([buildInsert({ id: ids[0], owner })]);
+    const page = await openPage(owner);
+    await expect.poll(() => readIds(page)).toEqual(ids.slice(0, 1));
+    await page.evaluate(() => void client.subscribe("cards", { limit: 5 }, ({ status }) => statuses.push(status)));
+    const readStatuses = () => page.evaluate(() => statuses.filter((status, index) => status !== statuses[index - 1]));
+    await expect.poll(readStatuses).toEqual(["loading", "live"]);
+    const deployQueries = (queries: string, allowBreaking: boolean) =>
+      postToPrimary("admin/deploy", { schema: SCHEMA, queries, allow_breaking: allowBreaking });
+
+    const filteredQueries = QUERIES.replace("ORDER BY rank", "AND (:title::text IS NULL OR title = :title) $&");
+    await deployQueries(filteredQueries.replace("SELECT", "-- default: :title = NULL\n$&"), false);
+    await commitOperations([buildInsert({ id: ids[1], owner })]);
+    await expect.poll(() => readIds(page)).toEqual(ids);
+    expect(await readStatuses()).toEqual(["loading", "live"]);
+    for (const state of await page.evaluate(() => listStates)) expect(state.ids[0]).toBe(ids[0]);
+    expect((await page.evaluate(() => client.fetchRows("cards", { limit: 5 }))).rows).toHaveLength(2);
+
+    await deployQueries(filteredQueries, true);
+    await expect.poll(() => readIds(page)).toEqual([]);
+    await deployQueries(QUERIES, true);
+    await expect.poll(() => readIds(page)).toEqual(ids);
+    await expect.poll(readStatuses).toEqual(["loading", "live", "error", "live"]);
+  });
+
   test("a list resumes after its gateway is killed, and is reset by a rewind", async () => {
     const owner = `${name} faults`;
     const ids = [nextCardId++, nextCardId++];

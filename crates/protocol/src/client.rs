@@ -167,6 +167,8 @@ pub enum ServerMessage {
     Gaps {
         gaps: Vec<PositionGap>,
     },
+    /// The application has changed, so a request that failed before this message may now succeed. Sent only after `Describe`.
+    Deployed,
     /// The log that the gateway follows, and its limits on one connection.
     Description {
         log_tag: u32,

@@ -79,6 +79,11 @@ impl Connection {
     }
 
     pub fn handle_deploy(&mut self, services: &mut Services) -> Result<(), Termination> {
+        let has_requested_description = self.unissued_ranges_revision.is_some();
+        if has_requested_description {
+            // It precedes the errors that this deploy causes, which a client must not retry yet.
+            services.output.append_message(&ServerMessage::Deployed);
+        }
         self.rebind_subscriptions(services);
         if self.kind == ConnectionKind::Query {
             self.restore_unbound_query();

@@ -147,3 +147,18 @@ fn bind_a_one_shot_query_to_the_application_of_its_version() {
         }
     }
 }
+
+#[test]
+fn announce_a_deploy_before_the_errors_that_it_causes() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("my_items", 0)]);
+    cluster.send_message(client, ClientMessage::Describe { previous: None });
+    cluster.take_transcript(client);
+    cluster.log.deploy_queries(&QUERIES.replace("my_items", "own_items"));
+    cluster.run_for_ms(5);
+    let transcript = cluster.take_transcript(client);
+    assert!(transcript.starts_with("{\"type\":\"deployed\"}\n{\"type\":\"error\""), "{transcript}");
+    cluster.log.deploy_queries(QUERIES);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_transcript(client), "{\"type\":\"deployed\"}\n");
+}

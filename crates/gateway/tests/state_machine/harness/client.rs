@@ -156,6 +156,7 @@ impl Client {
                 self.suspensions.push((id, staleness.cause));
             }
             ServerMessage::Description { .. }
+            | ServerMessage::Deployed
             | ServerMessage::Gaps { .. }
             | ServerMessage::Refreshed { .. }
             | ServerMessage::Heartbeat { .. } => {}
