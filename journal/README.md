@@ -21,6 +21,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Row encoding](row-encoding.md)
 - [Collations](collations.md)
 - [Guards that are safe by construction](guards.md)
+- [Deploys that keep open tabs](compatible-deploys.md), with V2, V3 and V6
 - [Isolation from large results and transactions](isolation.md)
 
 ## The log and its writer
