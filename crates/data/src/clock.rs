@@ -27,6 +27,7 @@ pub fn get_clock_table() -> &'static Table {
         wait_reason: None,
         original_id: None,
         has_unreadable_values: false,
+        unreadable_columns: Vec::new(),
     });
     &TABLE
 }

@@ -222,8 +222,25 @@ impl Value {
     }
 
     #[inline]
+    pub fn as_encoded(&self) -> EncodedValue<'_> {
+        EncodedValue(&self.0)
+    }
+
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl From<EncodedValue<'_>> for Value {
+    fn from(value: EncodedValue<'_>) -> Self {
+        Self(value.as_bytes().into())
+    }
+}
+
+impl From<EvaluationError> for Value {
+    fn from(error: EvaluationError) -> Self {
+        error.encode(&bumpalo::Bump::new()).into()
     }
 }
 

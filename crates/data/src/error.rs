@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use crate::DataType;
+use bumpalo::Bump;
+
+use crate::{DataType, EncodedValue, build_unreadable};
 
 /// A value could not be parsed, converted or computed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
@@ -18,15 +20,61 @@ pub enum EvaluationError {
     /// A function is not defined for this argument.
     #[error("{0}")]
     InvalidArgument(Box<str>),
+    /// An operand is an error value.
+    #[error("{}", .0.message)]
+    Propagated(Box<ErrorMessages>),
+}
+
+/// The content of an error value.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ErrorMessages {
+    message: Box<str>,
+    /// Empty if `message` quotes nothing of a row.
+    redacted_message: Box<str>,
 }
 
 pub(crate) type Result<T, E = EvaluationError> = std::result::Result<T, E>;
 
 impl EvaluationError {
+    /// `redacted_message` replaces a `message` that quotes something of a row, and is otherwise empty.
+    #[cold]
+    pub fn from_messages(message: &str, redacted_message: &str) -> Self {
+        Self::Propagated(Box::new(ErrorMessages { message: message.into(), redacted_message: redacted_message.into() }))
+    }
+
+    /// Builds the error value in `arena` for which [`EncodedValue::try_decode`] returns the messages of this error.
+    #[cold]
+    pub fn encode<'a>(&self, arena: &'a Bump) -> EncodedValue<'a> {
+        build_unreadable(&format!("{self}\0{}", self.find_redacted_message().unwrap_or_default()), 0, arena)
+    }
+
+    #[cold]
+    pub(crate) fn decode(value: EncodedValue<'_>) -> Self {
+        let cause = value.get_unreadable_cause().unwrap_or_default();
+        let (message, redacted_message) = cause.rsplit_once('\0').unwrap_or((cause, ""));
+        Self::from_messages(message, redacted_message)
+    }
+
+    /// Returns the error without the operands that its message quotes.
+    #[cold]
+    pub fn redact_values(self) -> Self {
+        let Some(kind) = self.find_redacted_message() else { return self };
+        let reason = "the value is omitted, because it may belong to a row that the query's conditions exclude";
+        Self::from_messages(&format!("{kind}; {reason}"), "")
+    }
+
+    /// Returns the error of a row for which a second condition has failed with `other`. That condition might have
+    /// excluded the row, so the result quotes no value, unless both errors are the same.
+    #[cold]
+    pub fn combine_with(self, other: Self) -> Self {
+        if self.to_string() == other.to_string() { self } else { self.redact_values() }
+    }
+
     /// Returns a replacement for a message that may contain an operand, which is always quoted text or a number.
-    pub fn find_redacted_message(&self) -> Option<&'static str> {
+    fn find_redacted_message(&self) -> Option<&str> {
         let (message, replacement) = match self {
             Self::DivisionByZero => return None,
+            Self::Propagated(messages) => return Some(&*messages.redacted_message).filter(|it| !it.is_empty()),
             Self::OutOfRange(message) => (message, "a value is out of range"),
             Self::InvalidInput(message) => (message, "invalid input for a cast"),
             Self::InvalidArgument(message) => (message, "invalid argument for a function or operator"),

@@ -9,7 +9,7 @@ use std::fmt;
 use bumpalo::Bump;
 use integer_encoding::VarInt;
 
-use crate::{Datum, Interval, datetime, jsonb, numeric};
+use crate::{Datum, EvaluationError, Interval, datetime, jsonb, numeric};
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
@@ -30,7 +30,8 @@ const NUMERIC: u8 = 19;
 const JSON: u8 = 20;
 const JSONB: u8 = 21;
 const ARRAY: u8 = 22;
-/// Stands for an upstream value that could not be parsed or held. The payload is a hash of the value, then the cause.
+/// An error value. It stands for an upstream value that could not be parsed or held, or for the result of a failed
+/// expression. The payload is a hash of the upstream value, then the cause.
 const UNREADABLE: u8 = 23;
 const UNREADABLE_HASH_BYTES: usize = size_of::<u128>();
 /// The tag holds an integer from 0 to 63.
@@ -188,7 +189,7 @@ impl<'a> EncodedValue<'a> {
         matches!(self.0[0], NULL | UNREADABLE)
     }
 
-    /// Returns whether this is a result of [`build_unreadable`]. Whatever reads it has no correct result.
+    /// Returns whether this is an error value: a result of [`build_unreadable`] or [`EvaluationError::encode`].
     #[inline]
     pub fn is_unreadable(self) -> bool {
         self.0[0] == UNREADABLE
@@ -207,6 +208,12 @@ impl<'a> EncodedValue<'a> {
             REAL..=ARRAY => crate::append_key(output, self.decode()),
             _ => output.extend_from_slice(self.0),
         }
+    }
+
+    /// Fails for an error value.
+    #[inline(always)]
+    pub fn try_decode(self) -> Result<Datum<'a>, EvaluationError> {
+        if self.is_unreadable() { Err(EvaluationError::decode(self)) } else { Ok(self.decode()) }
     }
 
     #[inline(always)]

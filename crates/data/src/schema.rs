@@ -85,6 +85,9 @@ pub struct Table {
     /// Whether a row may hold the stand-in for a value that the source could not read. It is set before the first does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unreadable_values: bool,
+    /// The indexes of the columns that may hold such a stand-in. If it is empty, as `0a24ba4` left it, all columns may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreadable_columns: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +218,16 @@ pub fn get_partition(value: Datum<'_>, partition_count: u32) -> PartitionId {
 }
 
 impl Table {
+    pub fn may_be_unreadable(&self, column_index: usize) -> bool {
+        self.has_unreadable_values
+            && (self.unreadable_columns.is_empty() || self.unreadable_columns.contains(&column_index))
+    }
+
+    pub fn set_unreadable_columns(&mut self, column_indexes: Vec<usize>) {
+        self.has_unreadable_values = !column_indexes.is_empty();
+        self.unreadable_columns = column_indexes;
+    }
+
     /// Returns the columns that are not dropped, with their indexes.
     pub fn list_columns(&self) -> impl Iterator<Item = (usize, &Column)> + Clone {
         self.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped)

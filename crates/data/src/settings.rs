@@ -83,8 +83,8 @@ pub struct SessionSettings {
     pub unsupported_values: BTreeMap<Setting, String>,
     /// Whether the zones were read from the database. If not, the compiler adds those of the library.
     pub is_from_database: bool,
-    /// Whether the server is PostgreSQL 18 or later, where a negative interval has a negative quarter, and a cast of the
-    /// jsonb `null` to a scalar is NULL.
+    /// Whether the server is PostgreSQL 18 or later, where an interval has a week and may have a negative quarter, and a
+    /// cast of the jsonb `null` to a scalar is NULL.
     pub has_version_18_rules: bool,
 }
 

@@ -8,22 +8,8 @@ use crate::operator::BYTES_PER_ROW;
 /// The reason why a view has no result at some version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum ViewError {
-    /// It is first, since the lowest error is reported, and the value's NULL can cause others.
-    #[error("{0}")]
-    UnreadableValue(Box<str>),
     #[error(transparent)]
     Evaluation(#[from] EvaluationError),
-    #[error("{kind}; the value is omitted, because it may belong to a row that the query's conditions exclude")]
-    RedactedEvaluation { kind: &'static str },
-    #[error("more than one row returned by a subquery used as an expression")]
-    MultipleRows,
-    #[error("{clause} must not be negative, but is {value}")]
-    NegativeWindow { clause: &'static str, value: i64 },
-    #[error(
-        "recursive query \"{name}\" never ends, because its rows form a cycle; use UNION, or stop at a row that is \
-         already on the path"
-    )]
-    RecursionCycle { name: Box<str> },
     #[error(
         "recursive query \"{name}\" exceeds the limit of {limit} iterations; if its rows form a cycle, stop at a row \
          that is already on the path"
@@ -41,26 +27,10 @@ pub enum ViewError {
 }
 
 impl ViewError {
-    /// Removes the operands that the message of an evaluation error may quote.
-    pub(crate) fn redact_values(self) -> Self {
-        match self {
-            Self::Evaluation(error) if let Some(kind) = error.find_redacted_message() => {
-                Self::RedactedEvaluation { kind }
-            }
-            other => other,
-        }
-    }
-
     /// Returns the error code of the client protocol.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::Evaluation(_)
-            | Self::RedactedEvaluation { .. }
-            | Self::UnreadableValue(_)
-            | Self::MultipleRows
-            | Self::RecursionCycle { .. }
-            | Self::RecursionTooDeep { .. }
-            | Self::NegativeWindow { .. } => "query_failed",
+            Self::Evaluation(_) | Self::RecursionTooDeep { .. } => "query_failed",
             Self::TooManyResultRows { .. } | Self::ResultTooLarge { .. } | Self::TooManyIntermediateRows { .. } => {
                 "result_too_large"
             }

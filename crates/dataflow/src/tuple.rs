@@ -195,9 +195,16 @@ impl<'a> Environment<'a> {
         location.read_source(self.tuple.get(location.source as usize).unwrap_or(self.binding))
     }
 
+    /// Fails with the combination of the error values at `locations`.
+    #[inline]
+    pub fn check_values(self, locations: &[Location]) -> Result<(), EvaluationError> {
+        let errors = locations.iter().map(|&location| self.read(location)).filter(|value| value.is_unreadable());
+        errors.filter_map(|value| value.try_decode().err()).reduce(EvaluationError::combine_with).map_or(Ok(()), Err)
+    }
+
     #[inline]
     pub fn evaluate(self, scalar: &'a Scalar, arena: &'a Bump) -> Result<Datum<'a>, EvaluationError> {
-        scalar.evaluate(&|location| self.read(*location).decode(), arena)
+        scalar.evaluate(&|location| self.read(*location), arena)
     }
 
     #[inline]
@@ -208,11 +215,11 @@ impl<'a> Environment<'a> {
             }
             _ => self.test_equality(predicate),
         };
-        is_true.map_or_else(|| predicate.evaluate_predicate(&|location| self.read(*location).decode(), arena), Ok)
+        is_true.map_or_else(|| predicate.evaluate_predicate(&|location| self.read(*location), arena), Ok)
     }
 
     /// Returns whether `=` or `<>` on columns and literals is true, without decoding them. Returns `None` for any other
-    /// predicate, and for a type whose equal values can have different encodings.
+    /// predicate, for an error value, and for a type whose equal values can have different encodings.
     #[inline(always)]
     fn test_equality(self, predicate: &'a Scalar) -> Option<bool> {
         let (Function::Compare(comparison @ (Comparison::Equal | Comparison::NotEqual)), [left, right]) =
@@ -226,7 +233,10 @@ impl<'a> Environment<'a> {
             ExprKind::Call(..) => None,
         };
         let (left, right) = (read_operand(left).filter(|_| left.data_type.is_key_lossless())?, read_operand(right)?);
+        if left.is_null() || right.is_null() {
+            return (!left.is_unreadable() && !right.is_unreadable()).then_some(false);
+        }
         let is_equal = are_bytes_equal(left.as_bytes(), right.as_bytes());
-        Some(!left.is_null() && !right.is_null() && is_equal == (*comparison == Comparison::Equal))
+        Some(is_equal == (*comparison == Comparison::Equal))
     }
 }

@@ -1,7 +1,7 @@
 //! Decides whether the two systems agree.
 
 use livejoin_data::{Bump, DataType, encode_key};
-use livejoin_sql::{Node, Operator, Plan, Query};
+use livejoin_sql::Query;
 use livejoin_test_postgres::postgres::Statement;
 use livejoin_test_postgres::postgres::types::{Kind, Type};
 
@@ -49,15 +49,6 @@ fn are_rows_equal<T: Ord>(is_ordered: bool, results: [&[TextRow]; 2], convert_ro
 fn encode_row_key(query: &Query, row: &TextRow) -> Vec<u8> {
     let arena = Bump::new();
     encode_key(row.iter().zip(&query.columns).map(|(text, column)| parse_datum(text, &column.data_type, &arena)))
-}
-
-/// Returns whether `plan` may evaluate an expression that can fail for a row that does not contribute to the result.
-fn may_evaluate_unused_rows(plan: &Plan) -> bool {
-    fn has_early_exit(node: &Node) -> bool {
-        matches!(node.operator, Operator::TopK { .. } | Operator::MaxOneRow { .. } | Operator::Window { .. })
-            || node.list_inputs().into_iter().any(has_early_exit)
-    }
-    plan.may_fail_on_excluded_rows || has_early_exit(&plan.root)
 }
 
 /// PostgreSQL's answer for one view at one version.
@@ -109,7 +100,7 @@ pub fn compare_view(
             (Outcome::Rows(_), Outcome::TooLarge) => {
                 return Err(format!("after transaction {index}: only livejoin exceeds a size limit"));
             }
-            (Outcome::Rows(_), Outcome::Error(message)) if !may_evaluate_unused_rows(&query.plan) => {
+            (Outcome::Rows(_), Outcome::Error(message)) => {
                 return Err(format!("after transaction {index}: only livejoin fails, with {message}"));
             }
             (Outcome::TooLarge, Outcome::TooLarge) => report.skipped_result_count += 1,
@@ -117,9 +108,6 @@ pub fn compare_view(
                 if expected_message == message || is_order_dependent(case, message) =>
             {
                 report.error_result_count += 1;
-            }
-            (Outcome::Rows(_), Outcome::Error(message)) if is_order_dependent(case, message) => {
-                report.livejoin_error_count += 1;
             }
             (expected, _) => {
                 let (expected, outcome) = (format!("{expected:?}"), format!("{outcome:?}"));

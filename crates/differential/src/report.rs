@@ -32,9 +32,8 @@ pub struct Report {
     pub equivalent_result_count: usize,
     /// Results that are the same run-time error in both systems.
     pub error_result_count: usize,
-    /// Results of queries with order-dependent errors that failed only in livejoin, or only in PostgreSQL. The latter
-    /// are compared with the rows of `QueryCase::infallible_sql`.
-    pub livejoin_error_count: usize,
+    /// Results of queries with order-dependent errors that failed only in PostgreSQL. They are compared with the rows
+    /// of `QueryCase::infallible_sql`.
     pub postgres_error_count: usize,
     /// Results beyond PostgreSQL's statement timeout and a size limit of a view.
     pub skipped_result_count: usize,
@@ -62,7 +61,6 @@ impl Report {
         self.changed_result_count += other.changed_result_count;
         self.equivalent_result_count += other.equivalent_result_count;
         self.error_result_count += other.error_result_count;
-        self.livejoin_error_count += other.livejoin_error_count;
         self.postgres_error_count += other.postgres_error_count;
         self.skipped_result_count += other.skipped_result_count;
         self
@@ -98,7 +96,6 @@ impl fmt::Display for Report {
             ("  changed", self.changed_result_count, self.result_count),
             ("  equal but not identical", self.equivalent_result_count, self.result_count),
             ("  error in both systems", self.error_result_count, self.result_count),
-            ("  order-dependent error in livejoin", self.livejoin_error_count, self.result_count),
             ("  order-dependent error in PostgreSQL", self.postgres_error_count, self.result_count),
             ("  skipped as too large", self.skipped_result_count, self.result_count),
         ] {

@@ -282,18 +282,17 @@ impl TableRevision {
         self.columns.values().any(|column| column.has_omitted_value)
     }
 
-    pub fn has_unreadable_values(&self) -> bool {
-        self.columns.values().any(|column| column.has_unreadable_value)
+    pub fn list_unreadable_columns(&self) -> Vec<usize> {
+        self.columns.iter().filter(|(_, column)| column.has_unreadable_value).map(|(&index, _)| index).collect()
     }
 
     /// Records the unreadable values of `row`, which is about to be stored. Fails if `mapping` looks rows up by one,
-    /// which can happen if `row` was encoded under an earlier mapping. Returns whether `row` has the table's first.
+    /// which can happen if `row` was encoded under an earlier mapping. Returns whether `row` has a column's first.
     pub fn record_unreadable_values(self: &mut Arc<Self>, mapping: &TableMapping, row: &[u8]) -> Result<bool, String> {
         let mut is_first = false;
         for (index, value) in Row::new(row).iter_encoded().enumerate().filter(|(_, value)| value.is_unreadable()) {
-            is_first |= !self.has_unreadable_values();
             if let Some(column) = Arc::make_mut(self).columns.get_mut(&index) {
-                column.has_unreadable_value = true;
+                is_first |= !std::mem::replace(&mut column.has_unreadable_value, true);
                 column.has_omitted_value |= get_omitted_size(value).is_some();
                 column.check_readable(index, mapping)?;
             }

@@ -10,6 +10,7 @@ mod binder;
 mod breaking_changes;
 mod collation_names;
 mod defaults;
+mod equalities;
 mod error;
 mod explain;
 mod fingerprint;

@@ -3,7 +3,10 @@
 //! A node denotes a set of rows for each assignment of values to its [`Node::bindings`]. The query's parameters are
 //! the outermost bindings, and a [`Operator::Join`] binds the columns of each left row for its right side. Join
 //! conditions, `LATERAL` and all subqueries use this one mechanism. An executor instantiates a node once per distinct
-//! binding, and only on demand: a node whose left side has no row is never evaluated and raises no error.
+//! binding, and only on demand: a node whose left side has no row is never evaluated.
+//!
+//! No operator raises an error. A failed expression yields an error value, and a row whose condition fails is kept as
+//! *undecided*. A view fails if its result has either. So every order of the conditions excludes the same rows.
 //!
 //! The executor derives each row's identity from the plan's structure (primary keys, group keys, branch numbers), and
 //! breaks ties in every order by it.
@@ -46,10 +49,6 @@ pub struct Plan {
     pub output: Vec<Variable>,
     /// `Some` for a query with `ORDER BY`: the order of the result, over `root.columns`.
     pub order: Option<Vec<SortKey>>,
-    /// True if an expression can fail on a row that a later condition excludes. No error may then quote a value.
-    pub may_fail_on_excluded_rows: bool,
-    /// True if a scan reads rows that a later condition on a parameter or claim excludes. No error may then name a row.
-    pub may_read_foreign_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -104,6 +103,8 @@ pub enum Operator {
         order: Vec<SortKey>,
         limit: Option<Scalar>,
         offset: Option<Scalar>,
+        /// True if it drops only rows that a `TopK` above it would drop too.
+        is_implied: bool,
     },
     /// The rows of all branches. Each branch lists one of its `columns` per element of `outputs`.
     UnionAll {
@@ -119,7 +120,7 @@ pub enum Operator {
         input: Box<Node>,
         comparison: Box<TimeComparison>,
     },
-    /// The input's only row, if any. An instance with several input rows is a run-time error.
+    /// The input's only row, if any. An instance with several input rows has one row of error values.
     MaxOneRow {
         input: Box<Node>,
     },
@@ -256,7 +257,7 @@ impl Node {
     }
 
     /// Returns true only if every instance has a row.
-    pub(crate) fn is_never_empty(&self) -> bool {
+    pub fn is_never_empty(&self) -> bool {
         match &self.operator {
             Operator::SingleRow | Operator::TimeWindow { .. } => true,
             Operator::Reduce { group_key, .. } => group_key.is_empty(),

@@ -164,8 +164,9 @@ impl Query {
             let table = schema.get_table(table_id).expect("the plan was built from this schema");
             let used_columns = indexes.into_iter().map(|index| (index, &table.columns[index]));
             columns.extend(
-                used_columns
-                    .map(|(index, it)| (table_id, index, &it.data_type, it.is_nullable, table.has_unreadable_values)),
+                used_columns.map(|(index, it)| {
+                    (table_id, index, &it.data_type, it.is_nullable, table.may_be_unreadable(index))
+                }),
             );
         }
         // An enum comes from a column, or from a cast that names it.

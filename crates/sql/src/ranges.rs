@@ -20,7 +20,6 @@ impl Scan {
     pub fn find_range(&self) -> Option<ScanRange> {
         let outputs: VariableSet = self.columns.iter().map(|(_, variable)| *variable).collect();
         let conjuncts = self.filter.iter().cloned().flat_map(scalar::split_conjunction);
-        let conjuncts = conjuncts.map(|conjunct| scalar::as_is_true_or_error(&conjunct).cloned().unwrap_or(conjunct));
         let bounds: Vec<_> = conjuncts.filter_map(|it| Some((match_optional_bound(&it, &outputs)?, it))).collect();
         let list_conditions = |key: SortKey| bounds.iter().filter(move |(other, _)| *other == key).map(|(_, it)| it);
         let key = bounds.iter().rev().map(|(key, _)| *key).max_by_key(|key| list_conditions(*key).count())?;

@@ -56,14 +56,6 @@ impl Variables {
         variable.get_index() < self.parameter_count
             && has_claim_prefix(self.get_info(variable).name.trim_start_matches(':'))
     }
-
-    /// Returns whether `expression` can fail because of a column's value, and not only because of parameters.
-    pub fn can_fail_on_rows(&self, expression: &Scalar) -> bool {
-        let Some((function, arguments)) = expression.as_call() else { return false };
-        expression.can_fail()
-            && !self.is_view_constant(expression)
-            && (function.is_fallible() || arguments.iter().any(|argument| self.can_fail_on_rows(argument)))
-    }
 }
 
 /// An item precedes the items that read its columns. A block without items has one row.
@@ -192,11 +184,6 @@ impl Block {
             item_variables.chain(self.predicates.iter().flat_map(Scalar::list_variables)).collect();
         &variables - &self.list_outputs()
     }
-
-    /// Returns whether evaluation can raise an error that depends on the rows.
-    pub fn can_fail(&self) -> bool {
-        self.items.iter().any(Item::can_fail) || self.predicates.iter().any(Scalar::can_fail)
-    }
 }
 
 impl Item {
@@ -228,12 +215,6 @@ impl Item {
             variables.extend(input.list_free_variables());
         }
         variables
-    }
-
-    pub fn can_fail(&self) -> bool {
-        matches!(self, Self::MaxOneRow(_) | Self::Recursion(_))
-            || self.list_scalars().into_iter().any(Scalar::can_fail)
-            || self.list_inputs().into_iter().any(Block::can_fail)
     }
 
     /// Returns whether `is_match` holds for an expression of the item, or of its inputs at any depth.

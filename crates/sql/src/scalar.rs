@@ -55,7 +55,7 @@ impl ScalarExt for Scalar {
 
     fn can_fail(&self) -> bool {
         match self.as_call() {
-            None | Some((Function::IsTrueOrError, _)) => false,
+            None => false,
             Some((function, _)) if function.is_cast() => self.is_fallible(),
             Some((function, arguments)) => {
                 *function != Function::Array && function.is_fallible() || arguments.iter().any(Self::can_fail)
@@ -134,7 +134,7 @@ impl ScalarExt for Scalar {
     }
 }
 
-/// Removes the `coalesce(predicate, false)` that [`join_predicates`] may have added.
+/// Removes each enclosing `coalesce(predicate, false)`, which selects the same rows.
 pub(crate) fn strip_is_true(predicate: &Scalar) -> &Scalar {
     match predicate.as_call() {
         Some((Function::Coalesce, [operand, default])) if *default == Scalar::new_boolean(false) => {
@@ -164,12 +164,9 @@ pub(crate) fn split_conjunction(predicate: Scalar) -> Vec<Scalar> {
     conjuncts
 }
 
-/// Returns a conjunction in which a predicate that can fail is evaluated only if all earlier ones are true.
+/// Returns the conjunction of `predicates`, unless it is empty.
 pub(crate) fn join_predicates(predicates: Vec<Scalar>) -> Option<Scalar> {
-    let mut predicates: Vec<Scalar> = predicates.into_iter().flat_map(split_conjunction).collect();
-    // `AND` continues after NULL, whereas PostgreSQL's list of predicates stops there.
-    let guard_count = predicates.iter().rposition(Scalar::can_fail).unwrap_or(0);
-    predicates[..guard_count].iter_mut().for_each(|predicate| *predicate = build_is_true(predicate.clone()));
+    let predicates: Vec<Scalar> = predicates.into_iter().flat_map(split_conjunction).collect();
     (!predicates.is_empty()).then(|| Scalar::new_and(predicates))
 }
 
@@ -180,7 +177,7 @@ pub(crate) fn build_equality(left: &Scalar, right: &Scalar) -> Scalar {
 
 fn is_never_null(expression: &Scalar) -> bool {
     match expression.as_call() {
-        Some((Function::IsNull | Function::IsDistinctFrom | Function::IsTrueOrError, _)) => true,
+        Some((Function::IsNull | Function::IsDistinctFrom, _)) => true,
         Some((Function::Not, [operand]) | (Function::Coalesce, [.., operand])) => is_never_null(operand),
         _ => expression.as_literal().is_some_and(|datum| !datum.is_null()),
     }
@@ -195,18 +192,6 @@ fn build_is_true(predicate: Scalar) -> Scalar {
 
 pub(crate) fn build_is_not_true(predicate: Scalar) -> Scalar {
     Scalar::new_not(build_is_true(predicate))
-}
-
-/// Returns a condition that holds if `predicate` is true or fails.
-pub(crate) fn build_is_true_or_error(predicate: &Scalar) -> Scalar {
-    match predicate.can_fail() {
-        true => Scalar::new_call(Function::IsTrueOrError, vec![predicate.clone()], DataType::Boolean),
-        false => predicate.clone(),
-    }
-}
-
-pub(crate) fn as_is_true_or_error(predicate: &Scalar) -> Option<&Scalar> {
-    if let Some((Function::IsTrueOrError, [operand])) = predicate.as_call() { Some(operand) } else { None }
 }
 
 pub(crate) fn build_is_positive(row_count: Variable) -> Scalar {

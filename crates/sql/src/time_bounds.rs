@@ -17,7 +17,7 @@ pub struct TimeBound {
     pub high: Variable,
 }
 
-/// Defines `output` as `operand comparison bound.value`, or as NULL if `operand` fails.
+/// Defines `output` as `operand comparison bound.value`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TimeComparison {
     pub output: Variable,

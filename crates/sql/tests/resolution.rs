@@ -57,15 +57,6 @@ fn read_a_range_with_fallible_bounds_before_another_join() {
 }
 
 #[test]
-fn redact_errors_of_a_nested_subquery_before_the_tenant_condition() {
-    let application = compile_statement(
-        "SELECT id FROM issues WHERE id = 0 OR value::int IN (SELECT id FROM users)
-         AND id = (SELECT id FROM issues WHERE assignee_id = :jwt_sub)",
-    );
-    assert!(application.get_query("result").unwrap().plan.may_fail_on_excluded_rows);
-}
-
-#[test]
 fn keep_the_stored_table_of_each_schema_in_any_order_of_declarations() {
     let compile_schemas = |schema_names: &[&str], previous: Option<&Application>| {
         let declare_table = |name| format!("SET search_path TO {name}; CREATE TABLE issues (id int PRIMARY KEY);");

@@ -10,7 +10,7 @@ impl Function {
             Self::And => "AND",
             Self::Or => "OR",
             Self::Not => "NOT",
-            Self::IsTrueOrError => "is_true_or_error",
+            Self::IsError => "is_error",
             Self::IsNull => "IS NULL",
             Self::IsDistinctFrom => "IS DISTINCT FROM",
             Self::Compare(comparison) => Comparison::get_symbol(*comparison),

@@ -10,33 +10,71 @@ use crate::error::Result;
 use crate::functions::Call;
 use crate::settings::DEFAULT_SETTINGS;
 use crate::text::collect_array;
-use crate::{DataType, Datum, EvaluationError, Row};
+use crate::{DataType, Datum, EncodedValue, EvaluationError, Row, build_array};
 
 /// A value of three-valued logic: `None` is NULL.
 type Truth = Option<bool>;
 
+/// What an expression reads from a column. Reading an error value fails like the expression that computed it.
+pub trait ColumnValue<'a> {
+    fn into_datum(self) -> Result<Datum<'a>>;
+}
+
+impl<'a> ColumnValue<'a> for Datum<'a> {
+    #[inline(always)]
+    fn into_datum(self) -> Result<Datum<'a>> {
+        Ok(self)
+    }
+}
+
+impl<'a> ColumnValue<'a> for EncodedValue<'a> {
+    #[inline(always)]
+    fn into_datum(self) -> Result<Datum<'a>> {
+        self.try_decode()
+    }
+}
+
 impl<C> Expr<C> {
     /// Evaluates the expression. `get_column` returns values of the columns' types; computed values live in `arena`.
     #[inline(always)]
-    pub fn evaluate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Datum<'a>> {
+    pub fn evaluate<'a, V: ColumnValue<'a>>(
+        &'a self,
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> Result<Datum<'a>> {
         match &self.kind {
-            ExprKind::Column(column) => Ok(get_column(column)),
+            ExprKind::Column(column) => get_column(column).into_datum(),
             ExprKind::Literal(value) => Ok(value.as_datum()),
             ExprKind::Call(function, arguments) => self.evaluate_call(function, arguments, get_column, arena),
         }
     }
 
+    /// Evaluates the array of `ANY` or `ALL`. An `IN` list is never stored, so it has no size limit.
+    pub fn evaluate_list<'a, V: ColumnValue<'a>>(
+        &'a self,
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> Result<Datum<'a>> {
+        let Some((Function::Array, elements)) = self.as_call() else { return self.evaluate(get_column, arena) };
+        let elements = elements.iter().map(|element| element.evaluate(get_column, arena));
+        Ok(build_array(elements.collect::<Result<SmallVec<[_; 4]>>>()?, arena))
+    }
+
     /// Returns whether a boolean expression is true, as `WHERE` does.
     #[inline]
-    pub fn evaluate_predicate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<bool> {
+    pub fn evaluate_predicate<'a, V: ColumnValue<'a>>(
+        &'a self,
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> Result<bool> {
         self.has_outcome(true, get_column, arena)
     }
 
     /// Returns whether the value is `outcome`. An operand that is NULL can decide that, and so discard another's error.
-    fn has_outcome<'a>(
+    fn has_outcome<'a, V: ColumnValue<'a>>(
         &'a self,
         outcome: bool,
-        get_column: &impl Fn(&C) -> Datum<'a>,
+        get_column: &impl Fn(&C) -> V,
         arena: &'a Bump,
     ) -> Result<bool> {
         match self.as_call() {
@@ -45,15 +83,33 @@ impl<C> Expr<C> {
                 Ok(combine_operands(matches, matches!(connective, Function::Or) == outcome)? == Some(true))
             }
             Some((Function::Not, [operand])) => operand.has_outcome(!outcome, get_column, arena),
-            // The planner writes this before a conjunct that can fail.
+            // This is the form of `IS TRUE`.
             Some((Function::Coalesce, [operand, default])) if default.as_literal() == Some(false.into()) => {
                 Ok(operand.has_outcome(true, get_column, arena)? == outcome)
             }
-            _ => Ok(self.evaluate_truth(get_column, arena)? == Some(outcome)),
+            _ => match self.evaluate_truth(get_column, arena) {
+                Ok(truth) => Ok(truth == Some(outcome)),
+                Err(_) if self.is_comparison_with_null(get_column, arena) => Ok(false),
+                Err(error) => Err(error),
+            },
         }
     }
 
-    fn evaluate_truth<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Truth> {
+    #[cold]
+    fn is_comparison_with_null<'a, V: ColumnValue<'a>>(
+        &'a self,
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> bool {
+        matches!(self.as_call(), Some((Function::Compare(_), operands))
+            if operands.iter().any(|operand| operand.evaluate(get_column, arena) == Ok(Datum::Null)))
+    }
+
+    fn evaluate_truth<'a, V: ColumnValue<'a>>(
+        &'a self,
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> Result<Truth> {
         match self.as_call() {
             Some((Function::Compare(comparison), [left, right])) => {
                 let values = (left.evaluate(get_column, arena)?, right.evaluate(get_column, arena)?);
@@ -64,25 +120,23 @@ impl<C> Expr<C> {
                 combine_operands(truths, matches!(connective, Function::Or))
             }
             Some((Function::Not, [operand])) => Ok(operand.evaluate_truth(get_column, arena)?.map(|value| !value)),
-            Some((Function::IsTrueOrError, [operand])) => {
-                Ok(Some(operand.evaluate_predicate(get_column, arena).unwrap_or(true)))
-            }
+            Some((Function::IsError, [operand])) => Ok(Some(operand.evaluate(get_column, arena).is_err())),
             Some((Function::IsNull, [operand])) => Ok(Some(operand.evaluate(get_column, arena)?.is_null())),
             _ => self.evaluate(get_column, arena).map(convert_to_truth),
         }
     }
 
-    fn evaluate_call<'a>(
+    fn evaluate_call<'a, V: ColumnValue<'a>>(
         &'a self,
         function: &Function,
         arguments: &'a [Self],
-        get_column: &impl Fn(&C) -> Datum<'a>,
+        get_column: &impl Fn(&C) -> V,
         arena: &'a Bump,
     ) -> Result<Datum<'a>> {
         let mut values = arguments.iter().map(|argument| argument.evaluate(get_column, arena));
         match (function, arguments) {
             (Function::And | Function::Or, _)
-            | (Function::Not | Function::IsTrueOrError | Function::IsNull, [_])
+            | (Function::Not | Function::IsError | Function::IsNull, [_])
             | (Function::Compare(_), [_, _]) => self.evaluate_truth(get_column, arena).map(Datum::from),
             (Function::Case, [branches @ .., otherwise]) => {
                 for branch in branches.chunks_exact(2) {
@@ -98,8 +152,12 @@ impl<C> Expr<C> {
             (Function::Array, _) => collect_array(values, arena),
             _ => {
                 let mut datums = SmallVec::<[Datum<'a>; 4]>::new();
-                for value in values {
-                    datums.push(value?);
+                if let (Function::Any(_) | Function::All(_), [left, list]) = (function, arguments) {
+                    datums.extend([left.evaluate(get_column, arena)?, list.evaluate_list(get_column, arena)?]);
+                } else {
+                    for value in values {
+                        datums.push(value?);
+                    }
                 }
                 let argument_type = arguments.first().map_or(&DataType::Unknown, |argument| &argument.data_type);
                 apply_function(
@@ -184,13 +242,21 @@ fn combine_truths(truths: impl Iterator<Item = Result<Truth>>, decisive_value: b
     Ok(result)
 }
 
-/// As [`combine_truths`], but raises the first error only if no operand has `decisive_value`.
+/// As [`combine_truths`], but fails only if no operand has `decisive_value`.
 #[inline]
 fn combine_operands(mut truths: impl Iterator<Item = Result<Truth>>, decisive_value: bool) -> Result<Truth> {
-    match combine_truths(&mut truths, decisive_value) {
-        Err(_) if truths.any(|truth| truth == Ok(Some(decisive_value))) => Ok(Some(decisive_value)),
-        result => result,
+    let mut error = match combine_truths(&mut truths, decisive_value) {
+        Ok(truth) => return Ok(truth),
+        Err(error) => error,
+    };
+    for truth in truths {
+        match truth {
+            Ok(truth) if truth == Some(decisive_value) => return Ok(truth),
+            Ok(_) => {}
+            Err(other_error) => error = error.combine_with(other_error),
+        }
     }
+    Err(error)
 }
 
 impl Comparison {

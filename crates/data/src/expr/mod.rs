@@ -48,8 +48,8 @@ pub enum Function {
     /// Any number of arguments, evaluated from left to right until one is true.
     Or,
     Not,
-    /// True if its argument is true or fails, and otherwise false. Only the planner creates it.
-    IsTrueOrError,
+    /// True if its argument fails, and otherwise false. No SQL syntax creates it.
+    IsError,
     IsNull,
     IsDistinctFrom,
     /// Both arguments have the same representation, so `=` agrees with equality of their keys.
@@ -270,10 +270,18 @@ impl<C> Expr<C> {
         }
     }
 
-    /// Returns false only if evaluation succeeds for all column values.
+    /// Returns the expressions that [`Self::evaluate_list`] evaluates.
+    pub fn get_list_operands(&self) -> &[Self] {
+        if let Some((Function::Array, elements)) = self.as_call() { elements } else { std::slice::from_ref(self) }
+    }
+
+    /// Returns false only if evaluation succeeds for all column values other than error values.
     pub fn is_fallible(&self) -> bool {
         self.as_call().is_some_and(|(function, arguments)| match (function, arguments) {
-            (Function::IsTrueOrError, _) => false,
+            (Function::IsError, _) => false,
+            (Function::Any(_) | Function::All(_), [left, list]) => {
+                function.is_fallible() || left.is_fallible() || list.get_list_operands().iter().any(Self::is_fallible)
+            }
             (_, [source]) if function.is_cast() && coercion::is_infallible_cast(&source.data_type, &self.data_type) => {
                 source.is_fallible()
             }

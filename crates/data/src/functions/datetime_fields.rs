@@ -90,6 +90,9 @@ fn extract_field<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
         {
             Some(((months % 12 / 3 - 1).into(), 0))
         }
+        Datum::Interval(interval) if unit == Some(TimeUnit::Week) && call.settings.has_version_18_rules => {
+            Some(((interval.days / 7).into(), 0))
+        }
         Datum::Interval(interval) => extract_interval_field(interval, &name, unit),
         _ if is_pure_date && unit.is_some_and(|unit| unit < TimeUnit::Day) => None,
         Datum::TimestampTz(instant) if let Some(get_field) = find_offset_field(&name) => {

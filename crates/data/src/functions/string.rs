@@ -65,9 +65,13 @@ fn register_slicing_functions(catalog: &mut Catalog) {
     });
     catalog.add("right(text, int4) -> text", |call| {
         let (text, count) = (call.get_text(0), call.get_integer(1));
-        // As in PostgreSQL, negating the least integer wraps.
-        let skipped_count =
-            if count < 0 { (count as i32).wrapping_neg().into() } else { count_characters(text) - count };
+        // PostgreSQL returns all of `text` or none of it, depending on its minor version.
+        if count == i64::from(i32::MIN) {
+            return Err(EvaluationError::from_argument(format!(
+                "a count of {count} for right is not supported; use a greater one"
+            )));
+        }
+        let skipped_count = if count < 0 { -count } else { count_characters(text) - count };
         Ok(split_at_character(text, skipped_count).1.into())
     });
     for parameters in ["text", "text, text"] {

@@ -81,6 +81,15 @@ fn order_and_convert_case_as_postgres_does() {
     let mut oracle = Oracle::connect();
     for name in COLLATION_NAMES {
         let collation = load_collation(name);
+        let definition = CollationDefinition::from_system_name(name).unwrap();
+        let version_sql = format!("SELECT pg_collation_actual_version('\"{name}\"'::regcollation)");
+        let version = oracle.query_column(&version_sql).pop();
+        // The order of another ICU version differs, so a query that uses it must be refused.
+        if name.ends_with("-x-icu") && version != definition.version {
+            let problem = Collation::load(&CollationDefinition { version, ..definition }).get_problem();
+            assert!(problem.unwrap().contains("needs ICU's collator version"), "{name}");
+            continue;
+        }
         let mut texts = generate_texts(&mut oracle.random, 2_000 * oracle.scale);
         let json = quote_literal(&serde_json::to_string(&texts).unwrap());
         let from = format!("FROM (SELECT value COLLATE \"{name}\" AS v FROM json_array_elements_text({json})) t");

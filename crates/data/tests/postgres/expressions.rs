@@ -122,6 +122,10 @@ fn is_documented_difference(message: &str, operands: &[Operand], actual: &Outcom
         (_, Outcome::TypeError) => {
             has_operand(DataType::Integer.into_array()) && has_operand(DataType::Numeric(None).into_array())
         }
+        // PostgreSQL 17 added infinite intervals, which livejoin cannot hold.
+        (Outcome::EvaluationError, Outcome::Value { type_name, text: Some(text) }) if type_name == "interval" => {
+            text.ends_with("infinity")
+        }
         // A result beyond the last supported year must fail, and for that reason.
         (Outcome::EvaluationError, Outcome::Value { type_name, text: Some(text) }) => {
             let year = text.split('-').next().and_then(|year| year.parse::<u32>().ok());

@@ -23,6 +23,8 @@ pub const TIME_ZONES: [&str; 4] = ["America/Los_Angeles", "Australia/Lord_Howe",
 /// UTC, with every named zone.
 static SETTINGS: LazyLock<Arc<SessionSettings>> = LazyLock::new(|| {
     let mut settings = SessionSettings::default();
+    let version_rows = query_text_rows(&mut SERVER.connect(), "SHOW server_version_num").unwrap();
+    settings.has_version_18_rules = version_rows[0][0].as_ref().unwrap().parse::<u32>().unwrap() >= 180_000;
     settings.named_zones.is_complete = true;
     for name in list_library_zone_names() {
         ZoneRules::from_library_name(&name).into_iter().for_each(|rules| settings.named_zones.add_zone(&name, rules));

@@ -98,8 +98,6 @@ impl ChangeBatch {
             let old =
                 has_row.then(|| arrangement.replace_row(slot, hash as u32, new.as_ref(), hasher, &mut self.buffer));
             let update = Update { position, old: old.flatten(), new };
-            let next_cursor = record.map_or(0, |_| arrangement.history.get_end() + 1);
-            arrangement.unreadable_rows.apply_update(&update, next_cursor);
             let is_stored = arrangement.residency.is_some();
             history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update, is_stored));
         }

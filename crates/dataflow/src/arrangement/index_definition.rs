@@ -2,7 +2,6 @@
 
 use std::hash::{Hash, Hasher};
 use std::slice;
-use std::sync::Arc;
 
 use bumpalo::Bump;
 use smallvec::SmallVec;
@@ -16,7 +15,7 @@ use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Scalar};
 
 /// Raise it when keys, sort keys, row ids or the results of functions change. Every release also changes the fingerprints.
-const ENTRY_FORMAT_VERSION: u32 = 2;
+const ENTRY_FORMAT_VERSION: u32 = 3;
 
 /// The sort key of a row followed by its big-endian id, or a bound between two of them. It is unique within a key.
 pub(crate) type SortPosition = SmallVec<[u8; 32]>;
@@ -26,7 +25,7 @@ pub(crate) struct IndexDefinition {
     /// Equal in two processes only if they give each row the same key and sort key. It is compared first.
     pub fingerprint: u64,
     pub key: IndexKey,
-    /// Only the rows that pass it are indexed. It reads only the row, and cannot fail.
+    /// The rows that it rejects are not indexed. It reads only the row.
     filter: Option<Scalar>,
     /// The order of the rows of one key. Ties are in the order of the row ids.
     order: RowOrder,
@@ -36,10 +35,6 @@ pub(crate) struct IndexDefinition {
     pub small_key_rows_max: usize,
     /// Bounds the time that it takes to add the rows of one response from a store.
     pub requested_rows_max: usize,
-    /// Whether it has only the rows with an unreadable value in `columns`.
-    pub is_unreadable_only: bool,
-    /// Has the rows whose position in this index is unknown. See `Arrangement::require_position`.
-    pub unreadable_index: Option<Arc<Self>>,
 }
 
 impl Eq for IndexDefinition {}
@@ -67,23 +62,7 @@ impl IndexDefinition {
             columns: columns.into_iter().collect(),
             small_key_rows_max,
             requested_rows_max: 2 * limits.slice_rows_max,
-            is_unreadable_only: false,
-            unreadable_index: None,
         }
-    }
-
-    /// Sets `unreadable_index`, unless the index has no order.
-    pub fn add_unreadable_index(&mut self, limits: &Limits) {
-        let columns: Vec<_> = self.order.list_locations().iter().map(|location| location.column as usize).collect();
-        if columns.is_empty() {
-            return;
-        }
-        let all_rows = Self::from_key(IndexKey::Columns(ColumnSet::from_iter([])), limits);
-        let mut state = Xxh3Default::new();
-        (all_rows.fingerprint, &columns).hash(&mut state);
-        let columns = columns.into_iter().collect();
-        self.unreadable_index =
-            Some(Arc::new(Self { columns, fingerprint: state.digest(), is_unreadable_only: true, ..all_rows }));
     }
 
     pub fn from_key(key: IndexKey, limits: &Limits) -> Self {
@@ -95,19 +74,14 @@ impl IndexDefinition {
     }
 
     pub fn has_all_rows(&self) -> bool {
-        self.filter.is_none() && !self.is_unreadable_only
+        self.filter.is_none()
     }
 
-    /// Also true if the filter reads an unreadable value, so that the page which the row may belong to loads it.
     #[inline]
     pub fn contains_row(&self, row: &StoredRow) -> bool {
-        if self.is_unreadable_only {
-            return self.columns.find_unreadable(row).is_some();
-        }
         self.filter.as_ref().is_none_or(|filter| {
             let environment = Environment { binding: &None, tuple: &[Some(row.clone())] };
-            environment.evaluate_predicate(filter, &Bump::new()).expect("the filter of an index cannot fail")
-                || self.columns.find_unreadable(row).is_some()
+            environment.evaluate_predicate(filter, &Bump::new()).unwrap_or(true)
         })
     }
 

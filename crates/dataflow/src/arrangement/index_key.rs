@@ -27,11 +27,6 @@ impl ColumnSet {
         buffer
     }
 
-    /// Returns the first of these columns that is unreadable in `row`.
-    pub fn find_unreadable(&self, row: &StoredRow) -> Option<u32> {
-        self.0.iter().copied().find(|&column| row.get_column(column).is_unreadable())
-    }
-
     /// Returns whether these columns have the same representation in two versions of a row.
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {

@@ -22,7 +22,6 @@ impl Layout {
         if !self.indexes.contains(index) {
             self.indexes.push(index.clone());
         }
-        self.indexes.extend(index.unreadable_index.clone().filter(|it| !self.indexes.contains(it)));
     }
 
     pub fn merge(&mut self, other: &Self) {

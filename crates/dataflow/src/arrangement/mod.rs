@@ -19,7 +19,6 @@ mod release;
 mod residency;
 mod shared_rows;
 mod sparse_read;
-mod unreadable_rows;
 mod update_index;
 mod watchers;
 
@@ -43,7 +42,6 @@ pub(crate) use self::range_read::{RangeRead, ReadOutcome};
 pub(crate) use self::residency::{KeyDemand, Residency, SharedResidency};
 pub(crate) use self::shared_rows::SharedRows;
 pub(crate) use self::sparse_read::LoadedRange;
-use self::unreadable_rows::UnreadableRows;
 use self::watchers::Watchers;
 use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, prefetch_front};
 use crate::hash::KeyedHasher;
@@ -59,7 +57,6 @@ pub(crate) struct Arrangement {
     indexes: Vec<Option<Index>>,
     row_bytes: usize,
     pub history: History,
-    pub unreadable_rows: UnreadableRows,
     /// The version of the load or of the newest record. `None` while loading.
     pub newest_version: Option<Version>,
     /// The version of its entry in the compaction queue, if it has one.
@@ -81,7 +78,6 @@ impl Arrangement {
             indexes: layout.iter_indexes().map(|definition| Some(Index::new(definition.clone(), false))).collect(),
             row_bytes: 0,
             history: History::new(Version::INITIAL, 0),
-            unreadable_rows: UnreadableRows::default(),
             newest_version: None,
             queued_version: None,
             readers: SmallVec::new(),
@@ -246,7 +242,6 @@ impl Arrangement {
         }
         self.history.compact(version, |update| released_rows.push([update.old, update.new]));
         self.indexes.iter_mut().flatten().for_each(|index| index.compact(self.history.get_start()));
-        self.unreadable_rows.compact(self.history.get_start());
         previous_bytes - self.history.get_retained_bytes()
     }
 

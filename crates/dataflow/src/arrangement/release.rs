@@ -24,9 +24,6 @@ impl Arrangement {
     /// that a large key with pages is cut to them, since some page of it is always recent.
     pub fn release_key(&mut self, KeyId { index_number, hash }: KeyId, ranges: Vec<PositionRange>) {
         let Some(Some(index)) = self.indexes.get_mut(index_number) else { return };
-        if index.definition.is_unreadable_only {
-            return;
-        }
         let is_recent = index.filled_keys.take_recent_read(hash);
         let is_large = index.filled_keys.is_partial(hash) || index.large_keys.contains_key(&(hash as u32));
         let is_released = match ranges.is_empty() {
@@ -51,10 +48,9 @@ impl Arrangement {
                 && !self.indexes.iter().flatten().any(|index| index.is_row_filled(row, hasher, &mut buffer))
                 && let hash = hasher.hash_bytes(row.get_key())
                 && !residency.has_changed(hash)
-                && !residency.sparse_reads.is_pinned(hash, row)
+                && !residency.sparse_reads.is_pinned(hash)
             {
                 residency.is_complete = false;
-                self.unreadable_rows.evict_row(row);
                 self.replace_row(Some(*next_slot), hash as u32, None, hasher, &mut buffer);
             }
             *next_slot += 1;

@@ -195,9 +195,6 @@ impl Arrangement {
     }
 
     /// Returns the filled range that contains `position`, or else requests the rows from there on.
-    ///
-    /// A row with an unreadable value in the index's order could belong to any range, and fails the views that might
-    /// show it. So a part of a key counts as filled only once memory has all such rows of the input.
     #[inline]
     pub fn require_position(
         &mut self,
@@ -215,7 +212,6 @@ impl Arrangement {
             index.filled_keys.insert_range(hash, PositionRange::WHOLE_KEY);
             return Some(PositionRange::WHOLE_KEY);
         }
-        let has_unreadable_rows = self.require_unreadable_rows(index_number, hasher);
         let residency = self.residency.as_mut().expect("all keys of any other input are filled");
         let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
         let range = index.filled_keys.find_range(hash, || position.clone());
@@ -230,13 +226,7 @@ impl Arrangement {
                 generation: residency.generation,
             });
         }
-        range.filter(|_| has_unreadable_rows)
-    }
-
-    pub(super) fn require_unreadable_rows(&mut self, index_number: usize, hasher: &KeyedHasher) -> bool {
-        let Some(definition) = self.get_index(index_number).definition.unreadable_index.clone() else { return true };
-        let index_number = self.ensure_index(&definition);
-        self.require_key(KeyDemand { index_number, key: &[], row_count: definition.requested_rows_max }, hasher)
+        range
     }
 
     /// Returns whether a key is filled wholly, and otherwise requests its first missing rows.
@@ -360,7 +350,6 @@ impl Arrangement {
             if let Some(cursor) = changed_key.take_unresolved_update().filter(|it| *it >= self.history.get_start()) {
                 let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
                 let row = shared_rows.deduplicate_row(row, hash);
-                self.unreadable_rows.add_base_row(&row, Some(cursor));
                 self.history.set_old_row(cursor, row);
                 for index in self.indexes.iter_mut().flatten() {
                     let source = IndexedHistory { history: &self.history, definition: &index.definition, hasher };
@@ -370,7 +359,6 @@ impl Arrangement {
         } else if self.find_row(key, hash).is_none() {
             let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
             let row = shared_rows.deduplicate_row(row, hash);
-            self.unreadable_rows.add_base_row(&row, None);
             self.replace_row(None, hash as u32, Some(&row), hasher, buffer);
         }
     }

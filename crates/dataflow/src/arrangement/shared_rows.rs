@@ -1,6 +1,5 @@
 //! Lets a fill reference the rows of another dataflow instead of copying them from the base.
 
-use super::unreadable_rows::has_unreadable_value;
 use super::{Arrangement, Layout};
 use crate::hash::KeyHash;
 use crate::stored_row::StoredRow;
@@ -22,9 +21,7 @@ impl SharedRows<'_> {
     pub(super) fn deduplicate_row(&mut self, row: StoredRow, hash: KeyHash) -> StoredRow {
         let mut candidates =
             self.arrangements.iter().filter_map(|arrangement| arrangement.find_row(row.get_key(), hash));
-        let is_equivalent = |candidate: &&StoredRow| {
-            self.layout.are_rows_equivalent(&row, candidate) && !has_unreadable_value(candidate)
-        };
+        let is_equivalent = |candidate: &&StoredRow| self.layout.are_rows_equivalent(&row, candidate);
         let Some(shared_row) = candidates.find(is_equivalent) else { return row };
         self.shared_bytes += row.get_values().as_bytes().len();
         shared_row.clone()

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use livejoin_data::{Change, ChangeReader, Row};
 use rustc_hash::FxHashSet;
 
-use super::unreadable_rows::has_unreadable_value;
 use super::{Arrangement, KeyDemand, SharedRows, SortPosition};
 use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::ReadResponse;
@@ -48,10 +47,9 @@ impl SparseReads {
         self.responses.clear();
     }
 
-    /// A row with an unreadable value fails its readers whether or not they select it.
     #[inline]
-    pub fn is_pinned(&self, id: RowId, row: &StoredRow) -> bool {
-        self.pinned_rows.as_ref().is_some_and(|rows| rows.contains(&id) || has_unreadable_value(row))
+    pub fn is_pinned(&self, id: RowId) -> bool {
+        self.pinned_rows.as_ref().is_some_and(|rows| rows.contains(&id))
     }
 }
 
@@ -73,9 +71,6 @@ impl Arrangement {
         if self.is_key_filled(demand.index_number, hasher.hash_bytes(demand.key)) {
             return Some(LoadedRange { end: None });
         }
-        if !self.require_unreadable_rows(demand.index_number, hasher) {
-            return None;
-        }
         let residency = self.residency.as_mut().expect("all keys of any other input are filled");
         let key = (demand.index_number, hasher.hash_bytes(demand.key), start.clone());
         let responses = &mut residency.sparse_reads.responses;
@@ -85,7 +80,7 @@ impl Arrangement {
         for Change { key, row, .. } in ChangeReader::new(&response.rows) {
             let values = Row::new(row.expect("a base holds only puts"));
             let row = StoredRow::new(values.as_bytes(), key);
-            if is_selected(&row) || has_unreadable_value(&row) {
+            if is_selected(&row) {
                 self.add_base_row(key, values, hasher, &mut SharedRows::default(), &mut buffer);
                 selected_ids.push(hasher.hash_bytes(key));
             }

@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Circuit, Resources};
+use super::Circuit;
 use crate::ViewError;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
-use crate::operator::delta_join::LookupReader;
-use crate::operator::unreadable::{OutputRow, RowOutcome, create_error, create_redacted_error, is_rejected};
-use crate::program::{StepId, StepKind};
-use crate::stored_row::StoredRow;
+use crate::program::StepKind;
 
 /// The right bindings of left changes that are still queued, by (join, left binding).
 type QueuedDemand = FxHashMap<(usize, Slot), Vec<Slot>>;
@@ -49,20 +46,17 @@ impl Circuit {
 
     /// Returns false only if [`Circuit::find_failed_views`] would find none.
     #[inline]
-    pub fn may_have_errors(&self, resources: &Resources) -> bool {
+    pub fn may_have_errors(&self) -> bool {
         self.bindings.has_errors()
-            || self.inputs.iter().any(|input| !resources.arrangements[input.arrangement].unreadable_rows.is_empty())
     }
 
     /// Returns each root binding that demands a binding with an error. No work may be left.
     #[cold]
-    pub fn find_failed_views(&self, resources: &Resources) -> Vec<(Slot, ViewError)> {
+    pub fn find_failed_views(&self) -> Vec<(Slot, ViewError)> {
         let (mut errors, mut failed_views) = (self.bindings.list_errors(), Vec::new());
-        self.add_unreadable_errors(&mut errors, resources);
         // A scope is above the scope that contains it, so every binding is visited once.
         while let Some(((scope, binding), error)) = errors.pop_last() {
             if scope == ROOT_SCOPE {
-                let error = if self.program.may_fail_on_excluded_rows { error.redact_values() } else { error };
                 failed_views.push((binding, error));
                 continue;
             }
@@ -76,92 +70,6 @@ impl Circuit {
             }
         }
         failed_views
-    }
-
-    /// Takes time linear in the inputs' unreadable rows, and in the bindings of the scans that read their columns.
-    fn add_unreadable_errors(&self, errors: &mut BTreeMap<(ScopeId, Slot), ViewError>, resources: &Resources) {
-        for (input, definition) in self.inputs.iter().zip(&self.program.inputs) {
-            for &(step_id, lookup_index) in &definition.readers {
-                let step = &self.program.steps[step_id];
-                let (scope, bindings, hasher) = (step.output_scope, &self.bindings, &resources.hasher);
-                let rows = resources.arrangements[input.arrangement].unreadable_rows.iter_rows(input.pending.start);
-                // The row with the lowest key, so that replicas name the same one.
-                let mut first_reads = FxHashMap::<(ScopeId, Slot), (StoredRow, u32)>::default();
-                let add_read = |binding, row: &StoredRow, column, output: Option<OutputRow>| {
-                    let mut add_reader = |reader| {
-                        if first_reads.get(&reader).is_none_or(|(first, _)| row.get_key() < first.get_key()) {
-                            first_reads.insert(reader, (row.clone(), column));
-                        }
-                    };
-                    match output {
-                        Some(output) => self.visit_readers(step_id, binding, output, &mut add_reader),
-                        None => add_reader((scope, binding)),
-                    }
-                };
-                match step.kind {
-                    StepKind::Scan(scan) => {
-                        self.scans[scan].visit_unreadable_reads(rows, scope, bindings, hasher, add_read)
-                    }
-                    StepKind::DeltaJoin(join) => {
-                        let definition = &self.program.delta_joins[join];
-                        let reader = LookupReader { join: &self.delta_joins[join], definition, lookup_index };
-                        reader.visit_unreadable_reads(rows, scope, bindings, hasher, add_read);
-                    }
-                    _ => unreachable!("only scans and delta joins read inputs"),
-                }
-                // It replaces any other error, which the value's NULL may have caused.
-                for (reader, (row, column)) in first_reads {
-                    let error = match self.program.may_read_foreign_rows {
-                        true => create_redacted_error(&definition.table, column),
-                        false => create_error(&definition.table, &row, column),
-                    };
-                    let other_error = errors.entry(reader).or_insert_with(|| error.clone());
-                    if error < *other_error {
-                        *other_error = error;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Visits the bindings that the `row` of `producer` may affect. It affects none for which the later joins and filters
-    /// drop it, whatever its unreadable values are.
-    fn visit_readers(
-        &self,
-        producer: StepId,
-        binding: Slot,
-        mut row: OutputRow,
-        visit: &mut dyn FnMut((ScopeId, Slot)),
-    ) {
-        let steps = &self.program.steps;
-        let scope = steps[producer].output_scope;
-        let mut step_id = producer;
-        while let Some(step) = steps.get(steps[step_id].consumer) {
-            step_id = steps[step_id].consumer;
-            let values = self.bindings.get_environment(scope, binding, &row.tuple);
-            let outcome = match step.kind {
-                StepKind::Operator(operator) => match self.operators[operator].get_predicate() {
-                    None => RowOutcome::Unknown,
-                    predicate if is_rejected(predicate, values) => RowOutcome::Excluded,
-                    Some(_) => continue,
-                },
-                StepKind::DeltaJoin(join) => {
-                    self.delta_joins[join].trace_left_row(&self.program.delta_joins[join], binding, row.id, values)
-                }
-                StepKind::JoinDemand(_) => continue,
-                StepKind::JoinLeft(join) => self.joins[join].trace_left_row(binding, row.id, values),
-                StepKind::JoinRight(join) if let Some(outputs) = self.joins[join].trace_right_row(binding, &row) => {
-                    return outputs.for_each(|(binding, output)| self.visit_readers(step_id, binding, output, visit));
-                }
-                StepKind::Scan(_) | StepKind::JoinRight(_) => RowOutcome::Unknown,
-            };
-            match outcome {
-                RowOutcome::Excluded => return,
-                RowOutcome::Passed(output) => row = output,
-                RowOutcome::Unknown => break,
-            }
-        }
-        visit((scope, binding));
     }
 
     /// Returns whether the circuit has grown enough to pay for [`Circuit::find_oversized_views`].

@@ -274,7 +274,7 @@ impl Instance {
             // A restart has removed changes from the output, so the index is outdated.
             let start_index = if target.circuit.restarts.has_started { 0 } else { start_index };
             // A row that fails is missing from the output.
-            if !target.circuit.may_have_errors(runner.resources) {
+            if !target.circuit.may_have_errors() {
                 runner.fuel = runner.fuel.saturating_sub(report_emptied_views(target, start_index, runner.sink));
             }
             self.commit_output_start = Some(target.circuit.get_output().len());

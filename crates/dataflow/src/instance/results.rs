@@ -54,8 +54,8 @@ impl ResultWriter {
                 target.views.mark_suspended_views(|binding| target.circuit.is_view_suspended(binding));
                 target.views.exchange_unfinished_changes(target.circuit.get_output());
             }
-            if target.circuit.may_have_errors(resources) {
-                let mut failures = target.circuit.find_failed_views(resources);
+            if target.circuit.may_have_errors() {
+                let mut failures = target.circuit.find_failed_views();
                 // The rows that a suspended view still lacks may cancel its error.
                 failures.retain(|(binding, _)| !target.views.is_suspended(*binding));
                 target.fail_views(failures, *sink);

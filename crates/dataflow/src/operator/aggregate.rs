@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use super::sorted_rows::RowOrder;
 use super::{Buffers, INSERT, RETRACT};
 use crate::collections::add_count;
-use crate::tuple::{Environment, RowId, Scalar};
+use crate::tuple::{Environment, Location, RowId, Scalar};
 
 pub(crate) struct AggregateDefinition {
     pub function: AggregateFunction,
@@ -26,12 +26,24 @@ pub(crate) struct AggregateDefinition {
     pub collation: Collation,
     pub filter: Option<Scalar>,
     pub order: RowOrder,
+    /// An error value at one of these, in a row that `filter` does not reject, is the result.
+    pub checked_locations: Vec<Location>,
 }
 
 #[derive(Clone)]
 pub(super) enum AggregateState {
     Accumulator(Accumulator),
     Inputs(Box<Inputs>),
+    Failed(Box<FailedState>),
+}
+
+/// The state of an aggregate that has had an input with an error.
+#[derive(Clone)]
+pub(super) struct FailedState {
+    /// The number of inputs with each error. The lowest error is the result.
+    error_counts: BTreeMap<EvaluationError, i64>,
+    /// Has the other inputs.
+    state: AggregateState,
 }
 
 type Bytes = SmallVec<[u8; 16]>;
@@ -53,8 +65,7 @@ impl AggregateDefinition {
         }
     }
 
-    /// Inserts or retracts the input row `id`, and returns the bytes that `state` stores for it. An error leaves
-    /// `state` unchanged.
+    /// Inserts or retracts the input row `id`, and returns the bytes that `state` stores for it.
     #[inline]
     pub(super) fn update_state(
         &self,
@@ -63,14 +74,16 @@ impl AggregateDefinition {
         weight: i64,
         environment: Environment<'_>,
         Buffers { bytes, arena, .. }: &mut Buffers,
-    ) -> Result<usize, EvaluationError> {
-        if let Some(filter) = &self.filter
-            && !environment.evaluate_predicate(filter, arena)?
-        {
-            return Ok(0);
-        }
-        let value = self.argument.as_ref().map_or(Ok(true.into()), |argument| environment.evaluate(argument, arena))?;
+    ) -> usize {
+        arena.reset();
+        let value = match self.evaluate_input(environment, arena) {
+            Ok(Some(value)) => value,
+            Ok(None) => return 0,
+            Err(error) => return self.count_error(state, error, weight),
+        };
+        let state = if let AggregateState::Failed(failed) = state { &mut failed.state } else { state };
         match state {
+            AggregateState::Failed(_) => unreachable!("failed states are not nested"),
             AggregateState::Accumulator(accumulator) => accumulator.update(value, weight),
             AggregateState::Inputs(_) if value.is_null() && !self.function.depends_on_order() => {}
             AggregateState::Inputs(inputs) => {
@@ -87,10 +100,42 @@ impl AggregateDefinition {
                 append_datum(bytes, value);
                 let (sort_key, value) = bytes.split_at(sort_key_length);
                 inputs.update(sort_key, value, weight);
-                return Ok(bytes.len());
+                return bytes.len();
             }
         }
-        Ok(0)
+        0
+    }
+
+    /// Returns `None` if the filter rejects the row.
+    #[inline(always)]
+    pub(super) fn evaluate_input<'a>(
+        &'a self,
+        environment: Environment<'a>,
+        arena: &'a Bump,
+    ) -> Result<Option<Datum<'a>>, EvaluationError> {
+        let is_selected = self.filter.as_ref().map_or(Ok(true), |filter| environment.evaluate_predicate(filter, arena));
+        if matches!(is_selected, Ok(false)) {
+            return Ok(None);
+        }
+        // The error of an undecided row comes first, since the other expressions may quote its values.
+        if !self.checked_locations.is_empty() {
+            environment.check_values(&self.checked_locations)?;
+        }
+        is_selected?;
+        self.argument.as_ref().map_or(Ok(true.into()), |argument| environment.evaluate(argument, arena)).map(Some)
+    }
+
+    /// Returns the bytes that `state` stores for the input.
+    #[cold]
+    fn count_error(&self, state: &mut AggregateState, error: EvaluationError, weight: i64) -> usize {
+        let stored_bytes = size_of::<(EvaluationError, i64)>() + error.to_string().len();
+        let mut failed = match std::mem::replace(state, self.create_state()) {
+            AggregateState::Failed(failed) => failed,
+            state => Box::new(FailedState { error_counts: BTreeMap::new(), state }),
+        };
+        add_count(&mut failed.error_counts, error, weight);
+        *state = AggregateState::Failed(failed);
+        stored_bytes
     }
 
     #[inline]
@@ -99,7 +144,15 @@ impl AggregateDefinition {
         state: &'a AggregateState,
         arena: &'a Bump,
     ) -> Result<Datum<'a>, EvaluationError> {
+        let state = match state {
+            AggregateState::Failed(failed) => match failed.error_counts.keys().next() {
+                Some(error) => return Err(error.clone()),
+                None => &failed.state,
+            },
+            state => state,
+        };
         let inputs = match state {
+            AggregateState::Failed(_) => unreachable!("failed states are not nested"),
             AggregateState::Accumulator(accumulator) => return accumulator.finish(arena),
             AggregateState::Inputs(inputs) => inputs,
         };

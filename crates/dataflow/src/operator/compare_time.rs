@@ -6,8 +6,9 @@
 use std::rc::Rc;
 use std::slice;
 
-use livejoin_data::{Comparison, encode_row};
+use livejoin_data::{Comparison, Datum, encode_row};
 
+use super::errors::create_error_row;
 use super::row_table::{RowHeader, RowTable};
 use super::thresholds::{BoundParameters, Point, ScopedBound, Side, Thresholds};
 use super::{Context, Operator};
@@ -25,8 +26,8 @@ pub(crate) struct CompareTimeDefinition {
 
 /// Where a row's threshold lies relative to the window.
 enum Placement {
-    /// The operand or the bound is NULL, or the operand fails.
-    Unknown,
+    /// The operand or the bound is NULL, or the operand fails. Holds the outcome.
+    Unknown(Source),
     Outside {
         is_passed: bool,
     },
@@ -69,8 +70,12 @@ impl CompareTime {
         let CompareTimeDefinition { operand, comparison, low, high } = &*self.definition;
         context.buffers.arena.reset();
         let environment = context.bindings.get_environment(context.scope, binding, tuple);
-        let value = environment.evaluate(operand, &context.buffers.arena).ok().filter(|value| !value.is_null());
-        let Some(value) = value.filter(|_| !environment.read(*low).is_null()) else { return Placement::Unknown };
+        let value = match environment.evaluate(operand, &context.buffers.arena) {
+            _ if environment.read(*low).is_null() => return Placement::Unknown(None),
+            Ok(Datum::Null) => return Placement::Unknown(None),
+            Err(error) => return Placement::Unknown(Some(create_error_row(&error, 1))),
+            Ok(value) => value,
+        };
         let side =
             if matches!(comparison, Comparison::Greater | Comparison::LessOrEqual) { Side::Below } else { Side::Above };
         let (bound, buffer) = (&self.thresholds.bound, &mut context.buffers.bytes);
@@ -86,22 +91,21 @@ impl CompareTime {
         }
     }
 
-    fn append_outcome(&self, mut tuple: Tuple, is_passed: Option<bool>) -> Tuple {
-        tuple.push(is_passed.map(|is_passed| self.outcomes[usize::from(is_passed)].clone()));
-        tuple
+    fn append_outcome(&self, tuple: Tuple, is_passed: bool) -> Tuple {
+        append_source(tuple, Some(self.outcomes[usize::from(is_passed)].clone()))
     }
 
     fn insert_row(&mut self, binding: Slot, id: RowId, tuple: Tuple, context: &mut Context<'_>) -> Tuple {
         let is_passed = match self.place_row(binding, &tuple, context) {
-            Placement::Unknown => None,
-            Placement::Outside { is_passed } => Some(is_passed),
+            Placement::Unknown(outcome) => return append_source(tuple, outcome),
+            Placement::Outside { is_passed } => is_passed,
             Placement::Inside(crossing) => {
                 let slot = self.rows.insert_row(RowHeader { id, binding, right_binding: NO_SLOT }, &tuple);
                 let is_passed =
                     self.thresholds.insert(&crossing.parameters, crossing.threshold.clone(), slot, context.buffers);
                 *get_or_grow(&mut self.crossings, slot) = Some(Crossing { is_passed, ..crossing });
                 context.bindings.add_row_count(context.scope, binding, 1);
-                Some(is_passed)
+                is_passed
             }
         };
         self.append_outcome(tuple, is_passed)
@@ -109,11 +113,11 @@ impl CompareTime {
 
     fn retract_row(&mut self, binding: Slot, id: RowId, tuple: Tuple, context: &mut Context<'_>) -> Tuple {
         let is_passed = match self.place_row(binding, &tuple, context) {
-            Placement::Unknown => None,
-            Placement::Outside { is_passed } => Some(is_passed),
+            Placement::Unknown(outcome) => return append_source(tuple, outcome),
+            Placement::Outside { is_passed } => is_passed,
             Placement::Inside(_) => {
                 context.bindings.add_row_count(context.scope, binding, -1);
-                Some(self.remove_slot(self.rows.find_slot(binding, id)))
+                self.remove_slot(self.rows.find_slot(binding, id))
             }
         };
         self.append_outcome(tuple, is_passed)
@@ -126,6 +130,11 @@ impl CompareTime {
         self.rows.remove_row(slot);
         crossing.is_passed
     }
+}
+
+fn append_source(mut tuple: Tuple, source: Source) -> Tuple {
+    tuple.push(source);
+    tuple
 }
 
 impl Operator for CompareTime {
@@ -147,8 +156,8 @@ impl Operator for CompareTime {
         let is_passed = self.thresholds.is_passed(&crossing.parameters, &crossing.threshold);
         if std::mem::replace(&mut crossing.is_passed, is_passed) != is_passed {
             let RowHeader { id, binding, .. } = self.rows.get_header(slot);
-            let [old, new] = [!is_passed, is_passed]
-                .map(|it| self.append_outcome(copy_tuple(self.rows.get_sources(slot)), Some(it)));
+            let [old, new] =
+                [!is_passed, is_passed].map(|it| self.append_outcome(copy_tuple(self.rows.get_sources(slot)), it));
             context.bindings.add_work(context.scope, binding, || 1);
             context.emit(binding, id, Some(old), Some(new));
         }

@@ -11,7 +11,6 @@ use std::rc::Rc;
 
 use super::join_keys::{JoinKeys, MatchKey};
 use super::row_table::{RowHeader, RowTable};
-use super::unreadable::{OutputRow, RowOutcome, is_any_unreadable};
 use super::{BYTES_PER_ROW, Context};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::{Lists, NO_SLOT, Slot};
@@ -197,41 +196,6 @@ impl Join {
     /// Returns the binding of each stored left row that demands `right_binding`.
     pub fn iter_left_bindings(&self, right_binding: Slot) -> impl Iterator<Item = Slot> {
         self.left_slots_by_right_binding.iter(right_binding).map(|slot| self.left.get_header(slot).binding)
-    }
-
-    /// Returns what the join yields for the left row `id`, which has the values `left`.
-    pub fn trace_left_row(&self, binding: Slot, id: RowId, left: Environment<'_>) -> RowOutcome {
-        let is_traceable = self.keys.is_none() && !is_any_unreadable(&self.binding_locations, left);
-        let Some(slot) = self.left.try_find_slot(binding, id).filter(|_| is_traceable) else {
-            return RowOutcome::Unknown;
-        };
-        let right = self.right.get_first_slot(self.left.get_header(slot).right_binding);
-        match right.map(|slot| self.right.get_sources(slot)) {
-            None if !self.is_left_join => RowOutcome::Excluded,
-            right if self.right.is_single_row() => {
-                RowOutcome::Passed(OutputRow { id, tuple: self.extend_tuple(copy_tuple(left.tuple), right) })
-            }
-            _ => RowOutcome::Unknown,
-        }
-    }
-
-    /// Returns the rows that the join yields for the `row` of `right_binding`, with their bindings. Returns `None` for an
-    /// outer join, whose row of NULLs may also depend on `row`, and for a join with keys, which may be unreadable.
-    pub fn trace_right_row(
-        &self,
-        right_binding: Slot,
-        row: &OutputRow,
-    ) -> Option<impl Iterator<Item = (Slot, OutputRow)>> {
-        let join_rows = |slot| {
-            let RowHeader { id, binding, .. } = self.left.get_header(slot);
-            let id = if self.right.is_single_row() { id } else { combine_hashes(id, row.id) };
-            (
-                binding,
-                OutputRow { id, tuple: self.extend_tuple(copy_tuple(self.left.get_sources(slot)), Some(&row.tuple)) },
-            )
-        };
-        let is_traceable = !self.is_left_join && self.keys.is_none();
-        is_traceable.then(|| self.left_slots_by_right_binding.iter(right_binding).map(join_rows))
     }
 
     #[inline]

@@ -7,6 +7,7 @@ pub(crate) mod aggregate;
 pub(crate) mod compare_time;
 pub(crate) mod consolidate;
 pub(crate) mod delta_join;
+pub(crate) mod errors;
 pub(crate) mod filter;
 pub(crate) mod join;
 pub(crate) mod join_keys;
@@ -31,6 +32,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bumpalo::Bump;
+use livejoin_data::EvaluationError;
 use slab::Slab;
 
 use self::sorted_rows::LimitedRows;
@@ -79,11 +81,6 @@ pub(crate) trait Operator {
 
     /// Makes `flush` renew all windows with a shorter horizon, if the operator is a `TimeWindow`.
     fn shorten_windows(&mut self) {}
-
-    /// Returns the predicate, if the operator is a `Filter`.
-    fn get_predicate(&self) -> Option<&Scalar> {
-        None
-    }
 
     /// Returns the sorted input rows of `binding`, if the operator needs only the first of them.
     fn get_window(&self, _binding: Slot) -> Option<LimitedRows<'_>> {
@@ -172,7 +169,18 @@ impl Context<'_> {
         self.bindings.add_row_count(self.scope, binding, (bytes / BYTES_PER_ROW) as i32 * weight as i32);
     }
 
-    /// Runs `compute` on `tuple`. If it fails, counts the error with `weight` and returns `None`.
+    #[inline]
+    pub fn evaluate_predicate(
+        &mut self,
+        predicate: &Scalar,
+        binding: Slot,
+        tuple: &[Source],
+    ) -> Result<bool, EvaluationError> {
+        self.buffers.arena.reset();
+        self.bindings.get_environment(self.scope, binding, tuple).evaluate_predicate(predicate, &self.buffers.arena)
+    }
+
+    /// Runs `compute` on `tuple`. If it fails, counts the error with `weight`, which fails all views that demand `binding`.
     #[inline]
     pub fn try_compute<T>(
         &mut self,
@@ -183,10 +191,6 @@ impl Context<'_> {
     ) -> Option<T> {
         self.buffers.arena.reset();
         let result = compute(self.bindings.get_environment(self.scope, binding, tuple), self.buffers);
-        result.map_err(|error| self.add_error(binding, error, weight)).ok()
-    }
-
-    pub fn add_error(&mut self, binding: Slot, error: ViewError, weight: i64) {
-        self.bindings.add_error(self.scope, binding, error, weight);
+        result.map_err(|error| self.bindings.add_error(self.scope, binding, error, weight)).ok()
     }
 }

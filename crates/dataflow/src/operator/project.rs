@@ -4,8 +4,7 @@
 
 use std::rc::Rc;
 
-use livejoin_data::append_datum;
-
+use super::errors::append_result;
 use super::{Context, INSERT, Operator, RETRACT};
 use crate::collections::Slot;
 use crate::hash::combine_hashes;
@@ -22,21 +21,22 @@ pub(crate) struct Project {
 }
 
 impl Project {
-    fn project_row(&self, binding: Slot, mut tuple: Tuple, weight: i64, context: &mut Context<'_>) -> Option<Tuple> {
-        let row = context.try_compute(binding, &tuple, weight, |environment, buffers| {
-            buffers.bytes.clear();
-            for column in self.columns.iter() {
-                append_datum(&mut buffers.bytes, environment.evaluate(column, &buffers.arena)?);
-            }
-            buffers.computed_bytes += buffers.bytes.len();
-            Ok(StoredRow::new(&buffers.bytes, &[]))
-        })?;
+    fn project_row(&self, binding: Slot, mut tuple: Tuple, weight: i64, context: &mut Context<'_>) -> Tuple {
+        let environment = context.bindings.get_environment(context.scope, binding, &tuple);
+        let buffers = &mut *context.buffers;
+        buffers.arena.reset();
+        buffers.bytes.clear();
+        for column in self.columns.iter() {
+            append_result(&mut buffers.bytes, environment.evaluate(column, &buffers.arena));
+        }
+        buffers.computed_bytes += buffers.bytes.len();
+        let row = StoredRow::new(&buffers.bytes, &[]);
         context.count_bytes(binding, row.get_values().as_bytes().len(), weight);
         if self.union_branch.is_some() {
             tuple = Tuple::EMPTY;
         }
         tuple.push(Some(row));
-        Some(tuple)
+        tuple
     }
 }
 
@@ -46,8 +46,8 @@ impl Operator for Project {
     }
 
     fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
-        let old = old.and_then(|tuple| self.project_row(binding, tuple, RETRACT, context));
-        let new = new.and_then(|tuple| self.project_row(binding, tuple, INSERT, context));
+        let old = old.map(|tuple| self.project_row(binding, tuple, RETRACT, context));
+        let new = new.map(|tuple| self.project_row(binding, tuple, INSERT, context));
         context.emit(binding, self.union_branch.map_or(id, |branch| combine_hashes(id, branch.into())), old, new);
     }
 }

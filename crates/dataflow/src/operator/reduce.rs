@@ -5,11 +5,9 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use livejoin_data::append_datum;
-
 use super::aggregate::{AggregateDefinition, AggregateState};
+use super::errors::append_result;
 use super::{BYTES_PER_ROW, Buffers, Context, INSERT, Operator, RETRACT};
-use crate::ViewError;
 use crate::collections::{HashIndex, Lists, Slot, SlotAllocator, add_count, get_or_grow, grow_to};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Location, RowChange, RowId, SINGLE_ROW_ID, Source, create_tuple, hash_row_id};
@@ -57,8 +55,6 @@ pub(crate) struct Reduce {
     states: Vec<AggregateState>,
     /// May list a group that is no longer dirty.
     dirty_groups: Vec<Slot>,
-    /// The counted error of each group whose aggregates have no result.
-    errors: BTreeMap<Slot, ViewError>,
     /// `None` without a key. The slot of a group is then its binding.
     directory: Option<GroupDirectory>,
 }
@@ -66,8 +62,8 @@ pub(crate) struct Reduce {
 impl Reduce {
     pub fn new(definition: ReduceDefinition) -> Self {
         let directory = (!definition.group_key.is_empty()).then(GroupDirectory::default);
-        let (groups, states, dirty_groups, errors) = Default::default();
-        Self { definition: Rc::new(definition), groups, states, dirty_groups, errors, directory }
+        let (groups, states, dirty_groups) = Default::default();
+        Self { definition: Rc::new(definition), groups, states, dirty_groups, directory }
     }
 
     /// Creates the state of `group` if its slot is new.
@@ -89,31 +85,26 @@ impl Reduce {
         self.mark_dirty(group);
         let aggregates = &self.definition.aggregates;
         for (aggregate, state) in aggregates.iter().zip(&mut self.states[group as usize * aggregates.len()..]) {
-            let stored_bytes = context.try_compute(binding, tuple, weight, |environment, buffers| {
-                Ok(aggregate.update_state(state, id, weight, environment, buffers)?)
-            });
-            context.count_bytes(binding, stored_bytes.unwrap_or(0), weight);
+            let environment = context.bindings.get_environment(context.scope, binding, tuple);
+            let stored_bytes = aggregate.update_state(state, id, weight, environment, context.buffers);
+            context.count_bytes(binding, stored_bytes, weight);
         }
     }
 
     /// Encodes the row of `group` in `buffers.bytes`.
-    fn encode_row(&self, group: Slot, Buffers { bytes, arena, .. }: &mut Buffers) -> Result<(), ViewError> {
+    fn encode_row(&self, group: Slot, Buffers { bytes, arena, .. }: &mut Buffers) {
         bytes.clear();
         arena.reset();
         bytes.extend_from_slice(self.directory.as_ref().map_or(&[], |directory| directory.get_representative(group)));
         let aggregates = &self.definition.aggregates;
         for (aggregate, state) in aggregates.iter().zip(&self.states[group as usize * aggregates.len()..]) {
-            append_datum(bytes, aggregate.compute_result(state, arena)?);
+            append_result(bytes, aggregate.compute_result(state, arena));
         }
-        Ok(())
     }
 
     fn flush_group(&mut self, group: Slot, context: &mut Context<'_>) {
         let key = self.directory.as_ref().map(|directory| &directory.keys[group as usize]);
         let (binding, id) = key.map_or((group, SINGLE_ROW_ID), |key| (key.binding, key.id));
-        if let Some(error) = self.errors.remove(&group) {
-            context.add_error(binding, error, RETRACT);
-        }
         let old = self.groups[group as usize].output.take();
         let get_bytes = |row: &Source| row.as_ref().map_or(0, |row| row.get_values().as_bytes().len());
         if key.is_some_and(|key| key.row_count == 0) {
@@ -121,17 +112,11 @@ impl Reduce {
             context.count_bytes(binding, get_bytes(&old), RETRACT);
             return context.emit(binding, id, old.map(create_tuple), None);
         }
-        let new = match self.encode_row(group, context.buffers) {
-            Ok(()) if old.as_ref().is_some_and(|old| old.get_values().as_bytes() == context.buffers.bytes) => {
-                return self.groups[group as usize].output = old;
-            }
-            Ok(()) => Some(StoredRow::new(&context.buffers.bytes, &[])),
-            Err(error) => {
-                self.errors.insert(group, error.clone());
-                context.add_error(binding, error, INSERT);
-                None
-            }
-        };
+        self.encode_row(group, context.buffers);
+        if old.as_ref().is_some_and(|old| old.get_values().as_bytes() == context.buffers.bytes) {
+            return self.groups[group as usize].output = old;
+        }
+        let new = Some(StoredRow::new(&context.buffers.bytes, &[]));
         self.groups[group as usize].output = new.clone();
         context.count_bytes(binding, get_bytes(&old), RETRACT);
         context.count_bytes(binding, get_bytes(&new), INSERT);
@@ -140,7 +125,6 @@ impl Reduce {
 
     fn remove_group(&mut self, group: Slot) {
         self.groups[group as usize] = Group::default();
-        self.errors.remove(&group);
         let aggregates = &self.definition.aggregates;
         for (aggregate, state) in aggregates.iter().zip(&mut self.states[group as usize * aggregates.len()..]) {
             *state = aggregate.create_state();

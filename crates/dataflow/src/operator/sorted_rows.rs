@@ -13,6 +13,9 @@ use crate::tuple::{Environment, Location, RowId, Scalar, Source, Tuple};
 
 const PREFIX_BYTES: usize = 16;
 
+/// An error value takes the earliest position that any value has, so a limit drops its row only if no value would keep it.
+const ERROR_SORT_KEY: u8 = 0;
+
 pub(crate) type SortedRows = Sequence<SortedRow>;
 
 #[derive(Clone)]
@@ -38,13 +41,15 @@ impl SortedRow {
 pub(crate) struct LimitedRows<'a> {
     pub order: &'a RowOrder,
     pub rows: &'a SortedRows,
+    /// Only this many first rows are in `order`, and count toward `required_count`.
+    pub sorted_count: usize,
     /// May exceed the length of `rows`.
     pub required_count: usize,
 }
 
 impl LimitedRows<'_> {
     pub fn find_position(&self, index: usize) -> Option<SortPosition> {
-        self.rows.get(index).map(|row| self.order.compute_position(row))
+        self.rows.get(index).filter(|_| index < self.sorted_count).map(|row| self.order.compute_position(row))
     }
 }
 
@@ -56,7 +61,7 @@ fn read_prefix(padded_key: &[u8]) -> SortPrefix {
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct SortColumn {
-    /// Reads only the tuple. Only an index sorts by another expression than a column.
+    /// Reads only the tuple.
     pub value: Scalar,
     pub order: SortOrder,
 }
@@ -78,8 +83,7 @@ impl SortColumn {
         let arena = Bump::new();
         match (Environment { binding: &None, tuple }).evaluate(&self.value, &arena) {
             Ok(value) => append_sort_key(output, value, &self.value.data_type, self.order),
-            // The row sorts first, so its page emits it, and the operator that computes the key raises the error.
-            Err(_) => output.push(0),
+            Err(_) => output.push(ERROR_SORT_KEY),
         }
     }
 }
@@ -92,7 +96,10 @@ impl RowOrder {
     pub fn append_sort_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
         for column @ SortColumn { value, order } in &self.0 {
             match value.as_column() {
-                Some(location) => append_sort_key(output, location.read(tuple).decode(), &value.data_type, *order),
+                Some(location) => match location.read(tuple) {
+                    encoded if encoded.is_unreadable() => output.push(ERROR_SORT_KEY),
+                    encoded => append_sort_key(output, encoded.decode(), &value.data_type, *order),
+                },
                 None => column.append_computed_key(output, tuple),
             }
         }

@@ -3,36 +3,47 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use bumpalo::Bump;
+use livejoin_data::EvaluationError;
+
+use super::errors::RowErrors;
 use super::sorted_rows::{LimitedRows, RowOrder};
 use super::window::Window;
-use super::{Context, INSERT, Operator};
-use crate::ViewError;
+use super::{Context, Operator};
 use crate::collections::{Slot, get_or_grow};
-use crate::tuple::{RowChange, Scalar};
+use crate::tuple::{Environment, RowChange, Scalar};
 
 /// `LIMIT` and `OFFSET`, as expressions over the binding.
 #[derive(Clone)]
 pub(crate) struct WindowBounds {
     pub limit: Option<Scalar>,
     pub offset: Option<Scalar>,
+    /// Whether the rows before the offset are emitted too, for a later operator to skip.
+    pub keeps_skipped_rows: bool,
 }
 
 impl WindowBounds {
-    /// Returns the indexes of the rows to emit, or counts an error.
+    /// Returns the indexes of the rows to emit, unless a bound is invalid. Another operator yields that error.
     #[inline]
     pub fn compute_range(&self, binding: Slot, context: &mut Context<'_>) -> Option<Range<usize>> {
-        context.try_compute(binding, &[], INSERT, |environment, buffers| {
-            let evaluate_bound = |scalar: &Option<Scalar>, clause| -> Result<_, ViewError> {
-                let Some(scalar) = scalar else { return Ok(None) };
-                let value = environment.evaluate(scalar, &buffers.arena)?.as_integer();
-                value
-                    .map(|value| usize::try_from(value).or(Err(ViewError::NegativeWindow { clause, value })))
-                    .transpose()
+        context.buffers.arena.reset();
+        self.evaluate_range(context.bindings.get_environment(context.scope, binding, &[]), &context.buffers.arena).ok()
+    }
+
+    #[inline]
+    pub fn evaluate_range(&self, environment: Environment<'_>, arena: &Bump) -> Result<Range<usize>, EvaluationError> {
+        let evaluate_bound = |scalar: &Option<Scalar>, clause: &str| {
+            let Some(scalar) = scalar else { return Ok(None) };
+            let Some(value) = environment.evaluate(scalar, arena)?.as_integer() else { return Ok(None) };
+            let create_error = |_| {
+                let rule = format!("{clause} must not be negative");
+                EvaluationError::from_messages(&format!("{rule}, but is {value}"), &rule)
             };
-            let offset = evaluate_bound(&self.offset, "OFFSET")?.unwrap_or(0);
-            let limit = evaluate_bound(&self.limit, "LIMIT")?.unwrap_or(usize::MAX);
-            Ok(offset..offset.saturating_add(limit))
-        })
+            usize::try_from(value).map(Some).map_err(create_error)
+        };
+        let offset = evaluate_bound(&self.offset, "OFFSET")?.unwrap_or(0);
+        let limit = evaluate_bound(&self.limit, "LIMIT")?.unwrap_or(usize::MAX);
+        Ok(if self.keeps_skipped_rows { 0 } else { offset }..offset.saturating_add(limit))
     }
 }
 
@@ -41,11 +52,16 @@ pub(crate) struct TopKDefinition {
     pub bounds: WindowBounds,
     /// The scans that read only as many rows as this operator needs, as indexes into the program's scans.
     pub paged_scans: Vec<usize>,
+    /// Set if the query accepts any rows, and `order` only puts the undecided ones last. So `EXISTS` is true, like `OR`,
+    /// if any row matches.
+    pub avoided_errors: Option<RowErrors>,
 }
 
 #[derive(Clone)]
 pub(crate) struct TopK {
     definition: Rc<TopKDefinition>,
+    /// The empty order.
+    id_order: RowOrder,
     /// By binding.
     windows: Vec<Window>,
     /// The range of each binding that has not been flushed yet.
@@ -54,7 +70,12 @@ pub(crate) struct TopK {
 
 impl TopK {
     pub fn new(definition: TopKDefinition) -> Self {
-        Self { definition: Rc::new(definition), windows: Vec::new(), new_ranges: Vec::new() }
+        Self {
+            definition: Rc::new(definition),
+            id_order: RowOrder::default(),
+            windows: Vec::new(),
+            new_ranges: Vec::new(),
+        }
     }
 }
 
@@ -85,10 +106,12 @@ impl Operator for TopK {
 
     fn get_window(&self, binding: Slot) -> Option<LimitedRows<'_>> {
         let window = self.windows.get(binding as usize)?;
-        Some(LimitedRows {
-            order: &self.definition.order,
-            rows: window.get_rows(),
-            required_count: window.get_range().end,
-        })
+        let rows = window.get_rows();
+        let (order, sorted_count) = match &self.definition.avoided_errors {
+            None => (&self.definition.order, rows.len()),
+            // Only the decided rows are in the order of the pages, which is that of the row ids.
+            Some(errors) => (&self.id_order, rows.find_partition_point(|row| errors.find_error(&row.tuple).is_none())),
+        };
+        Some(LimitedRows { order, rows, sorted_count, required_count: window.get_range().end })
     }
 }

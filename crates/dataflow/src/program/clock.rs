@@ -51,6 +51,7 @@ impl<'a> Compiler<'a> {
         scope: Scope<'a>,
     ) -> Relation<'a> {
         let mut relation = self.compile_node(input, scope);
+        self.define_variable(*output, operand);
         let definition = CompareTimeDefinition {
             operand: relation.resolve(operand),
             comparison: *comparison,

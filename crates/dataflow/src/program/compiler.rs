@@ -2,27 +2,27 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{Accumulator, DataType, ExprKind, Schema, Table};
+use livejoin_data::{ExprKind, Schema, Table};
 use livejoin_sql::Query;
 use livejoin_sql::plan::{self, JoinKind, Node, Plan, SortKey, Variable};
 use livejoin_sql::{JoinKey, KeyedJoin};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::scans::{PageDemand, ScanDemand};
+use super::limits::PageDemand;
+use super::scans::ScanDemand;
 use super::{InputKind, Program, ProgramInput, SharedOrders, Step, StepId, StepKind};
 use crate::Limits;
 use crate::arrangement::Layout;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::hash::KeyedHasher;
 use crate::operator::Operator;
-use crate::operator::aggregate::AggregateDefinition;
+use crate::operator::errors::RowErrors;
 use crate::operator::filter::Filter;
 use crate::operator::join::{Join, Shape};
 use crate::operator::join_keys::JoinKeys;
-use crate::operator::max_one_row::MaxOneRow;
 use crate::operator::project::Project;
-use crate::operator::reduce::{Reduce, ReduceDefinition};
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
+use crate::operator::top_k::WindowBounds;
 use crate::operator::values::Values;
 use crate::operator::view_result::OutputDefinition;
 use crate::tuple::{Location, Scalar};
@@ -35,8 +35,32 @@ pub(crate) fn compile_program(
     hasher: KeyedHasher,
 ) -> Program {
     let plan = &query.plan;
+    let mut fallible_previous_columns = FxHashSet::default();
+    loop {
+        let mut compiler = Compiler {
+            plan,
+            schema,
+            shared_orders,
+            program: create_empty_program(query, limits, hasher),
+            scan_demand: ScanDemand::AllRows,
+            page_demands: Vec::new(),
+            fallible_variables: fallible_previous_columns.clone(),
+            is_filtered_later: false,
+            fallible_previous_columns: fallible_previous_columns.clone(),
+            view_bounds: Vec::new(),
+        };
+        compiler.compile_root();
+        if compiler.fallible_previous_columns == fallible_previous_columns {
+            return compiler.program;
+        }
+        fallible_previous_columns = compiler.fallible_previous_columns;
+    }
+}
+
+fn create_empty_program(query: &Query, limits: Limits, hasher: KeyedHasher) -> Program {
+    let plan = &query.plan;
     let is_ordered = plan.order.is_some();
-    let program = Program {
+    Program {
         steps: Vec::new(),
         inputs: Vec::new(),
         stateful_steps: vec![Vec::new()],
@@ -47,8 +71,6 @@ pub(crate) fn compile_program(
         operator_factories: Vec::new(),
         clock: None,
         has_parameters: !plan.parameters.is_empty(),
-        may_fail_on_excluded_rows: plan.may_fail_on_excluded_rows,
-        may_read_foreign_rows: plan.may_read_foreign_rows,
         is_guard: Default::default(),
         processed_row_count: Default::default(),
         output: OutputDefinition {
@@ -59,24 +81,6 @@ pub(crate) fn compile_program(
             limits,
             hasher,
         },
-    };
-    let mut compiler =
-        Compiler { plan, schema, shared_orders, program, scan_demand: ScanDemand::AllRows, page_demands: Vec::new() };
-    let root = compiler.compile_node(&plan.root, Scope { id: ROOT_SCOPE, variables: &plan.parameters });
-    compiler.connect(&root, compiler.program.steps.len());
-    compiler.program.output.columns = plan.output.iter().map(|&variable| root.locate(variable)).collect();
-    compiler.program.output.order = compiler.compile_order(plan.order.as_deref().unwrap_or_default(), &root);
-    compiler.program
-}
-
-/// Returns whether `node` stores no rows: it has only scans, filters, maps and unions.
-fn is_mapped_scan(node: &Node) -> bool {
-    match &node.operator {
-        plan::Operator::Filter { input, .. }
-        | plan::Operator::Map { input, .. }
-        | plan::Operator::CompareTime { input, .. } => is_mapped_scan(input),
-        plan::Operator::UnionAll { branches, .. } => branches.iter().all(|(branch, _)| is_mapped_scan(branch)),
-        operator => matches!(operator, plan::Operator::Scan(_)),
     }
 }
 
@@ -89,21 +93,23 @@ fn is_summary(node: &Node) -> bool {
     }
 }
 
-/// Returns whether `aggregate` stores none of its inputs.
-fn is_accumulated(aggregate: &plan::Aggregate) -> bool {
-    let data_type = aggregate.argument.as_ref().map_or(&DataType::Boolean, |argument| &argument.data_type);
-    !aggregate.is_distinct && Accumulator::new(&aggregate.function, data_type).is_some()
-}
-
 pub(super) struct Compiler<'a> {
     pub plan: &'a Plan,
-    schema: &'a Schema,
+    pub schema: &'a Schema,
     pub shared_orders: &'a SharedOrders,
     pub program: Program,
     /// Set by an operator directly before it compiles an input whose leftmost node is a scan.
     pub scan_demand: ScanDemand,
     /// The paged scans of the enclosing `TopK` operators.
     pub page_demands: Vec<PageDemand<'a>>,
+    /// The variables that can be error values.
+    pub fallible_variables: FxHashSet<Variable>,
+    /// Whether an operator above the current node can drop an undecided row.
+    pub is_filtered_later: bool,
+    /// The inputs of recursive terms that can be error values. Compilation repeats until it finds no further one.
+    pub fallible_previous_columns: FxHashSet<Variable>,
+    /// The limits and offsets that read only parameters, resolved in the root scope.
+    pub view_bounds: Vec<WindowBounds>,
 }
 
 #[derive(Clone, Copy)]
@@ -113,6 +119,12 @@ pub(super) struct Scope<'a> {
     variables: &'a [Variable],
 }
 
+impl Scope<'_> {
+    pub fn is_root(self) -> bool {
+        self.id == ROOT_SCOPE
+    }
+}
+
 /// The output of a compiled subplan.
 pub(super) struct Relation<'a> {
     pub scope: Scope<'a>,
@@ -120,7 +132,10 @@ pub(super) struct Relation<'a> {
     /// The steps whose consumer is not connected yet.
     pub producers: Vec<StepId>,
     pub shape: Shape,
-    locations: FxHashMap<Variable, Location>,
+    pub locations: FxHashMap<Variable, Location>,
+    pub row_errors: RowErrors,
+    /// Whether an undecided row can make other rows wrong, as it shifts their ranks. They then never take its place.
+    pub has_dependent_rows: bool,
 }
 
 impl Relation<'_> {
@@ -146,12 +161,33 @@ impl Relation<'_> {
     /// Replaces the tuple with one source that holds `variables`.
     pub fn replace_sources(&mut self, variables: impl IntoIterator<Item = Variable>, is_single_row: bool) {
         self.locations.clear();
+        self.row_errors.0.clear();
         self.shape = Shape { width: 0, is_single_row };
         self.add_source(variables.into_iter().enumerate());
     }
 }
 
 impl<'a> Compiler<'a> {
+    pub fn get_root_scope(&self) -> Scope<'a> {
+        Scope { id: ROOT_SCOPE, variables: &self.plan.parameters }
+    }
+
+    fn compile_root(&mut self) {
+        let (plan, scope) = (self.plan, self.get_root_scope());
+        for scan in plan.list_scans() {
+            self.fallible_variables.extend(self.list_unreadable_columns(scan).into_iter().map(|column| column.1));
+        }
+        let root = self.compile_node(&plan.root, scope);
+        let mut root = self.raise_errors(root);
+        for bounds in std::mem::take(&mut self.view_bounds) {
+            let check = self.add_operator(self.create_relation(scope), Values::CheckBounds(Rc::new(bounds)));
+            root.producers.extend(check.producers);
+        }
+        self.connect(&root, self.program.steps.len());
+        self.program.output.columns = plan.output.iter().map(|&variable| root.locate(variable)).collect();
+        self.program.output.order = self.compile_order(plan.order.as_deref().unwrap_or_default(), &root);
+    }
+
     pub fn compile_node(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         match &node.operator {
             plan::Operator::Scan(scan) => self.compile_scan(scan, scope, None),
@@ -160,27 +196,26 @@ impl<'a> Compiler<'a> {
                 let mut relation = self.create_relation(scope);
                 let values = Values::Elements(Rc::new(relation.resolve(array)));
                 relation.replace_sources([*output], false);
+                if array.get_list_operands().iter().any(|operand| self.can_fail(operand)) {
+                    self.fallible_variables.insert(*output);
+                    relation.row_errors.0.push(Location { source: 0, column: 1 });
+                }
                 self.add_operator(relation, values)
             }
-            plan::Operator::Filter { input, predicate } => {
-                let input = self.compile_keyed_join(node, scope).unwrap_or_else(|| self.compile_node(input, scope));
-                let filter = self.create_filter(input.resolve(predicate));
-                self.add_operator(input, filter)
-            }
+            plan::Operator::Filter { input, predicate } => self.compile_filter(node, input, predicate, scope),
             plan::Operator::Map { input, columns } => self.compile_map(input, columns, scope),
             plan::Operator::Join { kind, left, right } => self.compile_join(*kind, left, right, scope),
             plan::Operator::Reduce { input, group_key, aggregates } => {
                 self.compile_reduce(input, group_key, aggregates, scope)
             }
-            plan::Operator::TopK { input, order, limit, offset } => {
-                self.compile_top_k(node, input, order, [limit, offset], scope)
-            }
+            plan::Operator::TopK { .. } => self.compile_top_k(node, scope),
             plan::Operator::UnionAll { branches, outputs } => self.compile_union(branches, outputs, scope),
             plan::Operator::TimeWindow { bounds } => self.compile_time_window(bounds, scope),
             plan::Operator::CompareTime { input, comparison } => self.compile_time_comparison(input, comparison, scope),
             plan::Operator::MaxOneRow { input } => {
                 let input = self.compile_node(input, scope);
-                self.ensure_single_row(input)
+                let error = "more than one row returned by a subquery used as an expression";
+                self.ensure_single_row(input, &node.columns, Some(error))
             }
             plan::Operator::Window { input, window } => self.compile_window(node, input, window, scope),
             plan::Operator::Recursion(recursion) => self.compile_recursion(node, recursion, scope),
@@ -192,21 +227,28 @@ impl<'a> Compiler<'a> {
         self.schema.get_table(scan.table).expect("a scanned table exists")
     }
 
-    pub fn create_filter(&self, predicate: Scalar) -> Filter {
-        Filter { predicate: Rc::new(predicate), keeps_undecided_rows: self.may_read_foreign_unreadable_values() }
-    }
-
-    pub fn may_read_foreign_unreadable_values(&self) -> bool {
-        let has_unreadable_values = |scan: &plan::Scan| {
-            self.schema.get_table(scan.get_source_table()).is_some_and(|table| table.has_unreadable_values)
-        };
-        self.plan.may_read_foreign_rows && self.plan.list_scans().into_iter().any(has_unreadable_values)
+    fn compile_filter(
+        &mut self,
+        node: &'a Node,
+        input: &'a Node,
+        predicate: &plan::Scalar,
+        scope: Scope<'a>,
+    ) -> Relation<'a> {
+        let is_filtered_later = std::mem::replace(&mut self.is_filtered_later, true);
+        let input = self.compile_keyed_join(node, scope).unwrap_or_else(|| self.compile_node(input, scope));
+        self.is_filtered_later = is_filtered_later;
+        let resolved = input.resolve(predicate);
+        match self.can_fail(predicate) {
+            true => self.add_fallible_filter(input, resolved),
+            false => self.add_operator(input, Filter { predicate: Rc::new(resolved) }),
+        }
     }
 
     fn compile_map(&mut self, input: &'a Node, columns: &[(Variable, plan::Scalar)], scope: Scope<'a>) -> Relation<'a> {
         let mut relation = self.compile_node(input, scope);
         let (mut variables, mut scalars) = (Vec::new(), Vec::new());
         for (variable, scalar) in columns {
+            self.define_variable(*variable, scalar);
             let scalar = relation.resolve(scalar);
             match scalar.kind {
                 // A value of the binding is copied, since it must outlive this scope.
@@ -227,7 +269,10 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_join(&mut self, kind: JoinKind, left: &'a Node, right_node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
+        let is_filtered_later = self.is_filtered_later;
+        self.is_filtered_later |= kind == JoinKind::Inner && !right_node.is_never_empty();
         let left = self.compile_left_side(left, scope);
+        self.is_filtered_later = is_filtered_later;
         if let plan::Operator::Scan(scan) = &right_node.operator
             && self.is_paged(scan)
         {
@@ -279,10 +324,7 @@ impl<'a> Compiler<'a> {
         self.program.stateful_steps.push(Vec::new());
         let demand_step = self.add_step(&mut left, StepKind::JoinDemand(join_index), false);
 
-        let mut right = self.compile_node(right_node, right_scope);
-        if right_node.has_at_most_one_row {
-            right = self.ensure_single_row(right);
-        }
+        let mut right = self.compile_right_side(kind, right_node, right_scope);
         let right_step = self.add_step(&mut right, StepKind::JoinRight(join_index), true);
         self.program.steps[right_step].output_scope = scope.id;
         let left_step = self.add_step(&mut left, StepKind::JoinLeft(join_index), true);
@@ -302,45 +344,30 @@ impl<'a> Compiler<'a> {
         let later_count = self.program.stateful_steps.len() - 1 - right_scope.id;
         self.program.joins.insert(self.program.joins.len() - later_count, join);
 
-        for (variable, Location { source, column }) in right.locations {
-            left.locations.insert(variable, Location { source: source + left.shape.width as u32, column });
-        }
+        let left_width = left.shape.width as u32;
+        let shift_location = |location: Location| Location { source: location.source + left_width, ..location };
+        left.locations.extend(right.locations.into_iter().map(|(variable, it)| (variable, shift_location(it))));
+        left.row_errors.0.extend(right.row_errors.0.into_iter().map(shift_location));
+        left.has_dependent_rows |= right.has_dependent_rows && !right.shape.is_single_row;
         left.shape.width += right.shape.width;
         left.shape.is_single_row &= right.shape.is_single_row;
         left
     }
 
-    fn compile_reduce(
-        &mut self,
-        input: &'a Node,
-        group_key: &[Variable],
-        aggregates: &[plan::Aggregate],
-        scope: Scope<'a>,
-    ) -> Relation<'a> {
-        let is_accumulation = is_mapped_scan(input) && aggregates.iter().all(is_accumulated);
-        if is_accumulation {
-            self.scan_demand = ScanDemand::Accumulation;
+    /// An undecided match of an outer join also stands for the row of NULLs. If it is the only possible match, the joined
+    /// row exists either way, and only its right columns are errors.
+    fn compile_right_side(&mut self, kind: JoinKind, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
+        let mut right = self.compile_input(node, scope, kind == JoinKind::Inner && self.is_filtered_later);
+        if node.has_at_most_one_row {
+            right = self.ensure_single_row(right, &node.columns, None);
         }
-        let mut relation = self.compile_node(input, scope);
-        let reduce = Reduce::new(ReduceDefinition {
-            group_key: group_key.iter().map(|&variable| relation.locate(variable)).collect(),
-            aggregates: aggregates.iter().map(|aggregate| self.compile_aggregate(aggregate, &relation)).collect(),
-            are_groups_counted: is_accumulation,
-        });
-        let outputs = group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output));
-        relation.replace_sources(outputs, group_key.is_empty());
-        self.add_operator(relation, reduce)
-    }
-
-    pub fn compile_aggregate(&self, aggregate: &plan::Aggregate, input: &Relation<'_>) -> AggregateDefinition {
-        AggregateDefinition {
-            function: aggregate.function.clone(),
-            argument: aggregate.argument.as_ref().map(|argument| input.resolve(argument)),
-            collation: aggregate.collation,
-            is_distinct: aggregate.is_distinct,
-            filter: aggregate.filter.as_ref().map(|filter| input.resolve(filter)),
-            order: self.compile_order(&aggregate.order, input),
+        if kind == JoinKind::Left && (right.shape.is_single_row || self.is_filtered_later) {
+            right = self.spread_errors(right, &node.columns, &[]);
+            if right.shape.is_single_row {
+                right.row_errors.0.clear();
+            }
         }
+        right
     }
 
     /// The branches all feed the consumer's queue, so the union itself needs no operator.
@@ -356,11 +383,19 @@ impl<'a> Compiler<'a> {
         for ((branch, variables), branch_number) in branches.iter().zip(0..) {
             self.scan_demand = scan_demand;
             let branch = self.compile_node(branch, scope);
+            for (output, variable) in outputs.iter().zip(variables) {
+                self.fallible_variables.extend(self.fallible_variables.contains(variable).then_some(*output));
+            }
             let columns = variables.iter().map(|&variable| Scalar {
                 kind: ExprKind::Column(branch.locate(variable)),
                 data_type: self.plan.get_type(variable).clone(),
             });
-            let project = Project { columns: columns.collect(), union_branch: Some(branch_number) };
+            let row_error = (!branch.row_errors.is_empty()).then(|| branch.row_errors.build_error());
+            union.has_dependent_rows |= branch.has_dependent_rows;
+            if row_error.is_some() {
+                union.row_errors.0 = vec![Location { source: 0, column: outputs.len() as u32 }];
+            }
+            let project = Project { columns: columns.chain(row_error).collect(), union_branch: Some(branch_number) };
             union.producers.extend(self.add_operator(branch, project).producers);
         }
         union
@@ -378,27 +413,25 @@ impl<'a> Compiler<'a> {
         RowOrder(keys.map(compile_key).collect())
     }
 
-    /// The planner's guarantee of at most one row holds at versions, whereas [`Shape`]'s also holds between them.
-    fn ensure_single_row(&mut self, mut relation: Relation<'a>) -> Relation<'a> {
-        if std::mem::replace(&mut relation.shape.is_single_row, true) {
-            return relation;
-        }
-        let operator = MaxOneRow::new(relation.shape.width);
-        self.add_operator(relation, operator)
-    }
-
     pub fn ensure_input(&mut self, kind: InputKind) -> usize {
         let inputs = &mut self.program.inputs;
         inputs.iter().position(|input| input.kind == kind).unwrap_or_else(|| {
-            let table = self.schema.get_table(kind.table).expect("a scanned table exists").clone();
-            inputs.push(ProgramInput { kind, table, layout: Layout::default(), readers: Vec::new() });
+            inputs.push(ProgramInput { kind, layout: Layout::default(), readers: Vec::new() });
             inputs.len() - 1
         })
     }
 
     pub fn create_relation(&self, scope: Scope<'a>) -> Relation<'a> {
         let (first_step, shape) = (self.program.steps.len(), Shape { width: 0, is_single_row: true });
-        Relation { scope, first_step, producers: Vec::new(), shape, locations: FxHashMap::default() }
+        Relation {
+            scope,
+            first_step,
+            producers: Vec::new(),
+            shape,
+            locations: FxHashMap::default(),
+            row_errors: RowErrors::default(),
+            has_dependent_rows: false,
+        }
     }
 
     pub fn add_operator(

@@ -37,7 +37,7 @@ impl<'a> Compiler<'a> {
         }?;
         let keys = pattern.scan.key.iter().map(|(_, scalar)| scalar);
         let mut scalars = keys.chain(&pattern.scan.filter).chain(pattern.count.iter().flat_map(|count| &count.1));
-        (ARE_DELTA_JOINS_ENABLED && !scalars.any(plan::Scalar::is_fallible)).then_some(pattern)
+        (ARE_DELTA_JOINS_ENABLED && !scalars.any(|scalar| self.can_fail(scalar))).then_some(pattern)
     }
 
     pub(super) fn compile_delta_join(
@@ -67,8 +67,8 @@ impl<'a> Compiler<'a> {
             LookupKind::Rows
         };
         let right_columns = scan.columns.iter().map(|(column, _)| *column).collect();
-        let keeps_undecided_rows = is_inner && self.may_read_foreign_unreadable_values();
-        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner, keeps_undecided_rows };
+        let has_right_row = !matches!(kind, LookupKind::Count { .. });
+        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner };
 
         let (join, step) = self.find_appendable_join(&relation, &lookup).unwrap_or_else(|| {
             let join = self.program.delta_joins.len();
@@ -79,7 +79,7 @@ impl<'a> Compiler<'a> {
         let lookups = &mut self.program.delta_joins[join].lookups;
         self.program.inputs[input].readers.push((step, lookups.len()));
         lookups.push(lookup);
-        relation
+        if has_right_row { self.describe_unreadable_values(relation, scan) } else { relation }
     }
 
     /// Left rows with one key share their count, so its conditions must not depend on them.

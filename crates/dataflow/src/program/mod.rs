@@ -1,7 +1,10 @@
 //! A plan compiled to steps in topological order. It is immutable, and shared by the instances of all partitions.
 
+mod aggregates;
 mod clock;
 mod compiler;
+mod errors;
+mod limits;
 mod lookups;
 mod recursions;
 mod scans;
@@ -10,7 +13,7 @@ mod windows;
 
 use std::rc::Rc;
 
-use livejoin_data::{CLOCK_TABLE, InputId, PartitionId, StreamId, Table, TableId};
+use livejoin_data::{CLOCK_TABLE, InputId, PartitionId, StreamId, TableId};
 
 use self::clock::ProgramClock;
 pub(crate) use self::compiler::compile_program;
@@ -74,7 +77,6 @@ impl InputKind {
 
 pub(crate) struct ProgramInput {
     pub kind: InputKind,
-    pub table: Table,
     pub layout: Layout,
     /// The step of each scan and lookup of this input, with the index of a lookup in its delta join.
     pub readers: Vec<(StepId, usize)>,
@@ -97,9 +99,6 @@ pub(crate) struct Program {
     pub clock: Option<ProgramClock>,
     /// Views with parameters spread over partitions, also if no input is confined.
     pub has_parameters: bool,
-    /// These two are copied from the plan.
-    pub may_fail_on_excluded_rows: bool,
-    pub may_read_foreign_rows: bool,
     /// Whether some query has this one as its guard. A deploy can change that and keep the program.
     pub is_guard: std::cell::Cell<bool>,
     /// The fuel that all instances have used.

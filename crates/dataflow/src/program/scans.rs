@@ -3,17 +3,17 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use livejoin_sql::plan::{self, Node, SortKey};
+use livejoin_sql::plan;
 use livejoin_sql::{PagedScan, ScanRange};
 
 use super::compiler::{Compiler, Relation, Scope};
+use super::errors::build_is_error;
 use super::shared_orders::compile_sort_column;
 use super::{InputKind, StepKind};
 use crate::Limits;
 use crate::arrangement::{IndexDefinition, IndexKey};
-use crate::operator::scan::{PageDefinition, PageTarget, RangeCondition, ScanDefinition, find_gate};
+use crate::operator::scan::{PageDefinition, RangeCondition, ScanDefinition, find_gate, list_bounded_operands};
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
-use crate::operator::top_k::{TopK, TopKDefinition, WindowBounds};
 use crate::tuple::Scalar;
 
 /// What the operators above the next compiled scan need of it.
@@ -25,38 +25,133 @@ pub(super) enum ScanDemand {
     Accumulation,
 }
 
-/// Limits a scan to its first rows.
-pub(super) struct PageDemand<'a> {
-    pattern: PagedScan<'a>,
-    bounds: WindowBounds,
-    /// An index into the program's scans, once the scan is compiled.
-    scan_number: Option<usize>,
-}
-
 impl<'a> Compiler<'a> {
-    pub(super) fn is_paged(&self, scan: &plan::Scan) -> bool {
-        self.page_demands.iter().any(|demand| std::ptr::eq(demand.pattern.scan, scan))
-    }
-
     /// Only a paged scan can have a `left` input, with whose rows it joins its own.
+    ///
+    /// A key that fails may equal that of any row. The other equalities of the scan then find the possible matches.
+    /// Without such equalities, one row of error values stands for all rows.
     pub(super) fn compile_scan(
         &mut self,
         scan: &plan::Scan,
         scope: Scope<'a>,
         left: Option<Relation<'a>>,
     ) -> Relation<'a> {
+        let fallible_keys: Vec<_> = scan.key.iter().map(|it| it.1.clone()).filter(|it| self.can_fail(it)).collect();
+        // In the root scope, the key reads only parameters, so no row of another table decides whether it fails.
+        let needs_fallback = !fallible_keys.is_empty() && left.is_none() && !scope.is_root();
+        let fallback = needs_fallback.then(|| self.build_fallback_scan(scan, &fallible_keys)).flatten();
+        let mut relation = self.add_scan_steps(scan, scope, left, !fallible_keys.is_empty() && fallback.is_none());
+        let variables: Vec<_> = scan.columns.iter().map(|(_, variable)| *variable).collect();
+        if let Some(fallback) = &fallback {
+            let mut matches = self.add_scan_steps(fallback, scope, None, false);
+            if relation.shape.is_single_row {
+                matches = self.ensure_single_row(matches, &variables, Some("the key of a lookup has failed"));
+            }
+            relation.producers.extend(matches.producers);
+        }
+        let relation = self.describe_unreadable_values(relation, scan);
+        if !fallible_keys.is_empty() && (fallback.is_none() || relation.shape.is_single_row) {
+            self.fallible_variables.extend(variables);
+        }
+        let key_tests = fallible_keys.into_iter().map(|key| plan::Scalar::new_not(plan::Scalar::new_is_null(key)));
+        let predicate = plan::Scalar::new_and(key_tests.chain(scan.filter.clone()).collect());
+        let resolved = relation.resolve(&predicate);
+        if self.can_fail(&predicate) { self.add_fallible_filter(relation, resolved) } else { relation }
+    }
+
+    /// Returns the scan that replaces `scan` for each binding in which one of its `fallible_keys` fails.
+    fn build_fallback_scan(&self, scan: &plan::Scan, fallible_keys: &[plan::Scalar]) -> Option<plan::Scan> {
+        let key = Some(scan.list_infallible_key(&|scalar| self.can_fail(scalar))).filter(|key| !key.is_empty())?;
+        let gate = plan::Scalar::new_or(fallible_keys.iter().cloned().map(build_is_error).collect());
+        let filter = plan::Scalar::new_and([gate].into_iter().chain(scan.filter.clone()).collect());
+        Some(plan::Scan { key, filter: Some(filter), ..scan.clone() })
+    }
+
+    /// Adds the steps that yield the rows which the key of `scan` selects and its filter does not reject.
+    ///
+    /// An error value could lie in any range. So if the filter bounds a value that can fail, the rows in which it fails
+    /// have a partial index and a step of their own.
+    fn add_scan_steps(
+        &mut self,
+        scan: &plan::Scan,
+        scope: Scope<'a>,
+        left: Option<Relation<'a>>,
+        has_error_row: bool,
+    ) -> Relation<'a> {
         let left_width = left.as_ref().map(|left| left.shape.width);
         let mut relation = left.unwrap_or_else(|| self.create_relation(scope));
-        let (index_key, key) = self.compile_key(scan, &relation);
+        let mut definition = self.define_scan(scan, &relation, left_width);
+        relation.add_source(scan.columns.iter().copied());
+        relation.shape.is_single_row = definition.index.key == IndexKey::Primary;
+
+        let has_failed_bound = self.build_failed_bound_test(scan, &definition);
+        definition.is_unbounded = has_failed_bound.is_some() && left_width.is_some();
+        let mut failed_rows = None;
+        if let Some(has_failed_bound) = has_failed_bound.filter(|_| left_width.is_none()) {
+            let filter = definition.filter.take();
+            let restrict_filter = |test| Some(Scalar::new_and(filter.iter().cloned().chain([test]).collect()));
+            let index = IndexDefinition::new(
+                definition.index.key.clone(),
+                Some(has_failed_bound.clone()),
+                RowOrder::default(),
+                &self.program.output.limits,
+            );
+            failed_rows = Some(ScanDefinition {
+                number: definition.number + 1,
+                index: self.add_index(scan, index).1,
+                filter: restrict_filter(has_failed_bound.clone()),
+                range_condition: None,
+                read_conditions: Vec::new(),
+                page: None,
+                ..definition.clone()
+            });
+            definition.filter = restrict_filter(Scalar::new_not(has_failed_bound));
+        }
+        definition.error_column_count = has_error_row.then(|| self.get_table(scan).columns.len());
+        self.add_scan_step(&mut relation, definition);
+        if let Some(definition) = failed_rows {
+            let mut failed_rows = self.create_relation(scope);
+            self.add_scan_step(&mut failed_rows, definition);
+            relation.producers.extend(failed_rows.producers);
+        }
+        relation
+    }
+
+    /// Returns a predicate that is true if a value fails by which `definition` may skip a row, unless none can.
+    fn build_failed_bound_test(&self, scan: &plan::Scan, definition: &ScanDefinition) -> Option<Scalar> {
+        let filter = definition.filter.as_ref().filter(|_| definition.index.key != IndexKey::Primary)?;
+        let unreadable_columns = self.list_unreadable_columns(scan);
+        let is_unreadable = |column: u32| unreadable_columns.iter().any(|it| it.0 == column as usize);
+        let mut tests = Vec::new();
+        for operand in list_bounded_operands(filter) {
+            let mut can_fail = operand.is_fallible();
+            operand.visit_columns(&mut |location, _| can_fail |= is_unreadable(location.column));
+            let is_sort_key = definition.index.get_order().0.iter().any(|column| column.value == *operand);
+            let is_indexed = is_sort_key || operand.as_column().is_some() && definition.range_condition.is_some();
+            let test = build_is_error(operand.clone());
+            if can_fail && is_indexed && !tests.contains(&test) {
+                tests.push(test);
+            }
+        }
+        (!tests.is_empty()).then(|| Scalar::new_or(tests))
+    }
+
+    fn add_scan_step(&mut self, relation: &mut Relation<'a>, definition: ScanDefinition) {
+        let step = self.add_step(relation, StepKind::Scan(definition.number), true);
+        self.program.inputs[definition.input].readers.push((step, 0));
+        self.program.scan_steps.push(step);
+        self.program.scans.push(Rc::new(definition));
+    }
+
+    /// Defines the next scan of the program, whose key reads `left`.
+    fn define_scan(&mut self, scan: &plan::Scan, left: &Relation<'a>, left_width: Option<usize>) -> ScanDefinition {
+        let (index_key, key) = self.compile_key(scan, left);
         // The index and the filter see only the scanned row.
-        let mut row = self.create_relation(scope);
+        let mut row = self.create_relation(left.scope);
         row.add_source(scan.columns.iter().copied());
         let is_primary = index_key == IndexKey::Primary;
-        relation.add_source(scan.columns.iter().copied());
-        relation.shape.is_single_row = is_primary;
 
         let demand = std::mem::take(&mut self.scan_demand);
-        let are_rows_counted = !matches!(demand, ScanDemand::Accumulation);
         let range = scan.find_range().filter(|_| !is_primary && !self.is_paged(scan));
         let limits = &self.program.output.limits;
         let number = self.program.scans.len();
@@ -73,91 +168,32 @@ impl<'a> Compiler<'a> {
             None => (self.compile_unpaged_index(scan, index_key, range.as_ref()), None),
         };
         let (input, index) = self.add_index(scan, index);
-        let step = self.add_step(&mut relation, StepKind::Scan(number), true);
-        self.program.inputs[input].readers.push((step, 0));
-        self.program.scan_steps.push(step);
-
-        let predicate = scan.filter.as_ref().map(|filter| row.resolve(filter));
-        let range_condition =
-            predicate.as_ref().filter(|_| !is_primary && left_width.is_none()).and_then(RangeCondition::from_filter);
-        let gate = predicate.as_ref().and_then(find_gate);
-        let filter = predicate.map(|predicate| self.create_filter(predicate));
-        let error_filter = scan.filter.as_ref().filter(|filter| page.is_some() && filter.is_fallible());
-        let error_filter = error_filter.map(|filter| self.create_filter(relation.resolve(filter)));
-        let columns = scan.columns.iter().map(|(column, _)| *column).collect();
-        let definition = ScanDefinition {
+        let unreadable_columns = self.list_unreadable_columns(scan);
+        let mut filters_unreadable_values = false;
+        if let Some(filter) = &scan.filter {
+            filter.visit_columns(&mut |variable, _| {
+                filters_unreadable_values |= unreadable_columns.iter().any(|column| column.1 == *variable);
+            });
+        }
+        let filter = scan.filter.as_ref().map(|filter| row.resolve(filter));
+        let ranged_filter = filter.as_ref().filter(|_| !is_primary && left_width.is_none());
+        ScanDefinition {
             number,
             input,
             index,
             key,
             left_width,
-            columns,
+            columns: scan.columns.iter().map(|(column, _)| *column).collect(),
+            gate: filter.as_ref().and_then(find_gate),
+            range_condition: ranged_filter.and_then(RangeCondition::from_filter),
             filter,
-            gate,
-            range_condition,
+            filters_unreadable_values,
+            is_unbounded: false,
+            error_column_count: None,
             read_conditions: range.iter().flat_map(|range| &range.conditions).map(|it| row.resolve(it)).collect(),
             page,
-            are_rows_counted,
-        };
-        self.program.scans.push(Rc::new(definition));
-        match error_filter {
-            Some(filter) => self.add_operator(relation, filter),
-            None => relation,
+            are_rows_counted: !matches!(demand, ScanDemand::Accumulation),
         }
-    }
-
-    pub(super) fn compile_top_k(
-        &mut self,
-        node: &'a Node,
-        input: &'a Node,
-        order: &[SortKey],
-        [limit, offset]: [&Option<plan::Scalar>; 2],
-        scope: Scope<'a>,
-    ) -> Relation<'a> {
-        let bindings = self.create_relation(scope);
-        let [limit, offset] = [limit, offset].map(|bound| bound.as_ref().map(|it| bindings.resolve(it)));
-        let bounds = WindowBounds { limit, offset };
-        let patterns = node.list_paged_scans(self.plan);
-        let is_exact = matches!(input.operator, plan::Operator::Scan(_))
-            // Before an offset, a row on which the filter fails would take an index without being emitted.
-            && patterns.first().is_some_and(|pattern| {
-                bounds.offset.is_none() || !pattern.scan.filter.as_ref().is_some_and(plan::Scalar::is_fallible)
-            });
-        let (input, demands) = self.compile_paged_input(input, patterns, &bounds, scope);
-        if is_exact {
-            return input;
-        }
-        let paged_scans = self.attach_pages(demands);
-        let order = self.compile_order(order, &input);
-        self.add_operator(input, TopK::new(TopKDefinition { order, bounds, paged_scans }))
-    }
-
-    /// Compiles `input`, and limits its scans that `patterns` name to their first rows.
-    pub(super) fn compile_paged_input(
-        &mut self,
-        input: &'a Node,
-        patterns: Vec<PagedScan<'a>>,
-        bounds: &WindowBounds,
-        scope: Scope<'a>,
-    ) -> (Relation<'a>, Vec<PageDemand<'a>>) {
-        let first_demand = self.page_demands.len();
-        let create_demand = |pattern| PageDemand { pattern, bounds: bounds.clone(), scan_number: None };
-        self.page_demands.extend(patterns.into_iter().map(create_demand));
-        let input = self.compile_node(input, scope);
-        (input, self.page_demands.split_off(first_demand))
-    }
-
-    /// Lets the pages of `demands` follow the operator that is added next. Returns the numbers of their scans.
-    pub(super) fn attach_pages(&mut self, demands: Vec<PageDemand<'_>>) -> Vec<usize> {
-        let operator = self.program.operator_factories.len();
-        let attach_scan = |demand: PageDemand<'_>| {
-            let number = demand.scan_number.expect("a paged scan is never part of a delta join");
-            let scan = Rc::get_mut(&mut self.program.scans[number]).expect("no instance exists yet");
-            let target = PageTarget { operator, has_same_tie_order: demand.pattern.has_same_tie_order };
-            scan.page.as_mut().expect("the demand made it a page").target = Some(target);
-            number
-        };
-        demands.into_iter().map(attach_scan).collect()
     }
 
     /// Returns the columns by which `scan` selects rows, and their values as expressions over `relation`.
@@ -186,10 +222,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Adds the input of `scan` to the program, with an index. Returns the input's number.
-    pub(super) fn add_index(&mut self, scan: &plan::Scan, mut index: IndexDefinition) -> (usize, Arc<IndexDefinition>) {
-        if self.get_table(scan).has_unreadable_values {
-            index.add_unreadable_index(&self.program.output.limits);
-        }
+    pub(super) fn add_index(&mut self, scan: &plan::Scan, index: IndexDefinition) -> (usize, Arc<IndexDefinition>) {
         let (input, index) = (self.ensure_input(InputKind::from_scan(scan)), Arc::new(index));
         let order_columns = index.get_order().list_locations().into_iter().map(|location| location.column as usize);
         let columns = scan.columns.iter().map(|(column, _)| *column).chain(order_columns);

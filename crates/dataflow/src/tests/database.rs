@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use livejoin_data::{
     Bump, CLOCK_KEY, CLOCK_STREAM, CLOCK_TABLE, Change, Datum, InputId, Row, Schema, StreamId, TableId,
-    encode_clock_row, encode_key, encode_row, parse_text,
+    build_unreadable, encode_clock_row, encode_key, encode_row, parse_text,
 };
 use livejoin_progress::Version;
 
@@ -60,7 +60,8 @@ impl Database {
     }
 
     /// Appends one record. Its statements, separated by `;`, are `put TABLE VALUE...` and `delete TABLE KEY...`.
-    /// Missing trailing values are NULL. `tick SECONDS` sets the clock to that Unix time, and `tick NULL` deletes its row.
+    /// Missing trailing values are NULL, and `?` is an unreadable value.
+    /// `tick SECONDS` sets the clock to that Unix time, and `tick NULL` deletes its row.
     pub fn commit(&mut self, statements: &str) {
         let (mut snapshot, mut writes) = (self.snapshots[self.get_newest_record()].clone(), Vec::new());
         let [start, end] = [0, 1].map(|offset| get_record_version(self.get_newest_record() + offset).position);
@@ -78,10 +79,14 @@ impl Database {
             let (is_put, arena) = (words[0] == "put", Bump::new());
             let columns = if is_put { (0..table.columns.len()).collect() } else { table.primary_key.clone() };
             let values = columns.iter().zip(&words[2..]).map(|(&column, &word)| match word {
-                "NULL" => Datum::Null,
+                "NULL" | "?" => Datum::Null,
                 _ => parse_text(word, &table.columns[column].data_type, &arena).unwrap(),
             });
-            let row: Option<Bytes> = is_put.then(|| encode_row(values.clone()).into());
+            let encode_value = |(value, &word)| match word {
+                "?" => build_unreadable("too large", 0, &arena).as_bytes().to_vec(),
+                _ => encode_row([value]),
+            };
+            let row: Option<Bytes> = is_put.then(|| values.clone().zip(&words[2..]).flat_map(encode_value).collect());
             let key: Bytes = match &row {
                 Some(row) => encode_key(table.primary_key.iter().map(|&column| Row::new(row).get(column))).into(),
                 None => encode_key(values).into(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Bump, Datum, InputId, encode_row, parse_text};
+use livejoin_data::{Bump, Datum, InputId, Schema, encode_row, parse_text};
 use livejoin_progress::{Frontier, Frontiers, Version};
 use livejoin_sql::{Application, ApplicationSource, Query};
 
@@ -25,6 +25,15 @@ pub fn compile_application(queries_sql: &str) -> Arc<Application> {
     let config_toml = Some("[partitioning]\ncolumn = \"team_id\"\ncount = 2".into());
     let source = ApplicationSource { schema_sql: SCHEMA.into(), queries_sql: queries_sql.into(), config_toml };
     Arc::new(Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}")))
+}
+
+/// Applies to the columns of `issues` and `comments` that are not ids.
+pub fn permit_unreadable_values(application: &Application) -> Arc<Application> {
+    let mut schema = Schema::clone(application.get_schema());
+    for table in schema.tables.iter_mut().filter(|table| ["issues", "comments"].contains(&table.name.as_str())) {
+        table.set_unreadable_columns((4..table.columns.len()).collect());
+    }
+    application.replace_schema(schema).into()
 }
 
 /// Checks that `slices` are the consecutive slices of `delta`, or none if it fits one.

@@ -6,7 +6,7 @@ use livejoin_sql::{Application, Query};
 use rand::prelude::*;
 
 use super::database::get_record_version;
-use super::fixture::{Fixture, Residence, compile_application};
+use super::fixture::{Fixture, Residence, compile_application, permit_unreadable_values};
 use crate::hash::KeyedHasher;
 use crate::program::{SharedOrders, compile_program};
 use crate::{Dataflow, Limits};
@@ -48,6 +48,15 @@ fn generate_record(statement_count_max: usize, rng: &mut StdRng) -> String {
     (0..rng.random_range(1..=statement_count_max)).map(|_| generate_statement(rng)).collect()
 }
 
+/// One of its `status`, `priority`, `title` and `points` is unreadable.
+fn generate_unreadable_issue(rng: &mut StdRng) -> String {
+    let mut statements = std::iter::repeat_with(|| generate_statement(rng));
+    let statement = statements.find(|statement| statement.starts_with("put issues")).unwrap();
+    let mut words: Vec<_> = statement.trim_end_matches(';').split(' ').collect();
+    words[rng.random_range(6..10)] = "?";
+    words.join(" ") + ";"
+}
+
 /// The time moves both ways, as at rewinds. Most ticks stay inside the windows, and some leave them.
 fn generate_tick(rng: &mut StdRng) -> String {
     format!("tick {};", choose_word("0 0 1 1 2 2 3 3 4 -1 300 600 1200 1800 90000 NULL", rng))
@@ -74,6 +83,9 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
             fixture.database.commit(&(changes + &generate_tick(rng)));
         }
         (0..18, ..) => fixture.database.commit(&generate_record(*[1, 3, 12].choose(rng).unwrap(), rng)),
+        (18..22, ..) if fixture.database.schema.tables.iter().any(|table| table.has_unreadable_values) => {
+            fixture.database.commit(&generate_unreadable_issue(rng));
+        }
         (18..40, _, Some(input)) => _ = fixture.deliver_record(input),
         (40..52, _, Some(input)) => fixture.deliver_except(&[input]),
         (52..72, ..) => _ = fixture.step(rng.random_range(1..60)),
@@ -186,6 +198,16 @@ fn match_the_reference_for_each_query_at_every_version() {
         let seeds = (0..get_seed_count()).map(|seed| seed * 1000 + query_number);
         let delta_count: usize = seeds.map(|seed| run_schedule(&application, &[&query.name], seed)).sum();
         assert!(delta_count > 0 || query.name == "constant", "query {} never changed", query.name);
+    }
+}
+
+#[test]
+fn match_the_reference_with_unreadable_values() {
+    let application = permit_unreadable_values(&compile_application(include_str!("queries.sql")));
+    for (query, query_number) in application.list_queries().iter().zip(0..) {
+        for seed in 0..get_seed_count().div_ceil(4) {
+            run_schedule(&application, &[&query.name], seed * 1000 + query_number);
+        }
     }
 }
 

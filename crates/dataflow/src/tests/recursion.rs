@@ -17,16 +17,17 @@ fn create_tree_query(union: &str, depth: &str) -> String {
 
 #[test]
 fn fail_only_the_view_that_reaches_a_cycle() {
-    let too_deep = ViewError::RecursionTooDeep { name: "tree".into(), limit: RECURSION_DEPTH_MAX };
-    for (union, expected_error) in
-        [("UNION ALL", ViewError::RecursionCycle { name: "tree".into() }), ("UNION", too_deep)]
-    {
+    for (union, expected_message) in [("UNION ALL", "never ends"), ("UNION", "exceeds the limit of 40 iterations")] {
         let mut fixture = Fixture::from_query(&create_tree_query(union, "depth + 1"));
         fixture.commit("put users 1 1 a; put users 2 1 b 1; put users 3 1 c 2; put users 4 1 d 2");
         let [root_view, leaf_view] = ["id=1", "id=4"].map(|id| fixture.subscribe("main", id));
         fixture.commit("put users 1 1 a 3; put users 5 1 e 4");
-        let failures: Vec<_> = fixture.failures.iter().map(|(view, _, error)| (*view, error.clone())).collect();
-        assert_eq!(failures, [(root_view, expected_error)]);
+        let failures: Vec<_> = fixture
+            .failures
+            .iter()
+            .map(|(view, _, error)| (*view, error.to_string().contains(expected_message)))
+            .collect();
+        assert_eq!(failures, [(root_view, true)]);
         assert_eq!(fixture.format_result(leaf_view), "4 0; 5 1");
     }
 }

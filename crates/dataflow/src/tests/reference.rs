@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use livejoin_data::{
-    Accumulator, AggregateFunction, Bump, CLOCK_TABLE, Collation, DataType, Datum, Function, Row, Value,
+    Accumulator, AggregateFunction, Bump, CLOCK_TABLE, Collation, DataType, Datum, EvaluationError, Function, Row,
+    Value,
 };
 use livejoin_sql::plan::{
     Aggregate, JoinKind, Node, Operator, Plan, Recursion, RecursionColumn, Scalar, Scan, SortKey, Variable,
@@ -22,22 +23,90 @@ pub struct Failure;
 /// The values of a row's columns and of its bindings.
 pub type Assignment = BTreeMap<Variable, Value>;
 
+/// The key of an assignment that only an undecided row has.
+const UNDECIDED: Variable = Variable(u32::MAX);
+
 pub fn evaluate_plan(plan: &Plan, parameters: &[u8], snapshot: &Snapshot) -> Result<Rows, Failure> {
     let bindings = plan.parameters.iter().copied().zip(Row::new(parameters).iter().map(Value::new)).collect();
     let evaluator = Evaluator { plan, snapshot };
+    check_view_bounds(&plan.root, &bindings)?;
+    let order = plan.order.as_deref().unwrap_or_default();
     let mut rows = evaluator.evaluate_node(&plan.root, &bindings)?;
-    evaluator.sort_rows(&mut rows, plan.order.as_deref().unwrap_or_default());
+    check_keys(&mut rows, plan.output.iter().copied().chain(order.iter().map(|key| key.column)));
+    if rows.iter().any(is_undecided) {
+        return Err(Failure);
+    }
+    evaluator.sort_rows(&mut rows, order);
     Ok(rows.iter().map(|row| plan.output.iter().map(|variable| row[variable].clone()).collect()).collect())
 }
 
-pub fn evaluate_scalar(scalar: &Scalar, row: &Assignment) -> Result<Value, Failure> {
-    scalar.evaluate(&|variable| row[variable].as_datum(), &Bump::new()).map(Value::new).or(Err(Failure))
+/// Fails for an invalid limit or offset that reads only `parameters`.
+fn check_view_bounds(node: &Node, parameters: &Assignment) -> Result<(), Failure> {
+    let bounds: Vec<&Scalar> = match &node.operator {
+        Operator::TopK { limit, offset, .. } => limit.iter().chain(offset).collect(),
+        Operator::Window { window, .. } => window.limit.iter().map(|limit| &limit.count).collect(),
+        _ => Vec::new(),
+    };
+    for bound in bounds {
+        let mut reads_row = false;
+        bound.visit_columns(&mut |variable, _| reads_row |= !parameters.contains_key(variable));
+        if !reads_row {
+            evaluate_bound(Some(bound), 0, parameters).ok_or(Failure)?;
+        }
+    }
+    node.list_inputs().into_iter().try_for_each(|input| check_view_bounds(input, parameters))
 }
 
-fn filter_rows(rows: Vec<Assignment>, predicate: Option<&Scalar>) -> Result<Vec<Assignment>, Failure> {
-    let Some(predicate) = predicate else { return Ok(rows) };
-    let rows = rows.into_iter().map(|row| Ok(evaluate_scalar(predicate, &row)?.as_datum().is_true().then_some(row)));
-    rows.filter_map(Result::transpose).collect()
+pub fn evaluate_bound(bound: Option<&Scalar>, default: usize, bindings: &Assignment) -> Option<usize> {
+    let Some(value) = bound.map(|bound| evaluate_scalar(bound, bindings)) else { return Some(default) };
+    value.as_encoded().try_decode().ok()?.as_integer().map_or(Some(default), |integer| usize::try_from(integer).ok())
+}
+
+fn create_error() -> Value {
+    EvaluationError::DivisionByZero.into()
+}
+
+fn is_error(value: &Value) -> bool {
+    value.as_encoded().is_unreadable()
+}
+
+fn is_undecided(row: &Assignment) -> bool {
+    row.contains_key(&UNDECIDED)
+}
+
+fn assign_errors(row: &Assignment, columns: &[Variable]) -> Assignment {
+    extend_row(row, columns.iter().map(|&column| (column, create_error())))
+}
+
+pub fn create_undecided_row(bindings: &Assignment, columns: &[Variable]) -> Assignment {
+    assign_errors(bindings, &[columns, &[UNDECIDED]].concat())
+}
+
+/// Makes each row undecided in which one of `keys` is an error.
+pub fn check_keys(rows: &mut [Assignment], keys: impl Iterator<Item = Variable> + Clone) {
+    for row in rows.iter_mut().filter(|row| keys.clone().any(|key| is_error(&row[&key]))) {
+        row.insert(UNDECIDED, create_error());
+    }
+}
+
+/// Lets each undecided row of a limit or window stand for all rows with the same `partition` values.
+pub fn spread_errors(rows: &mut [Assignment], node: &Node, partition: &[Variable]) {
+    let kept_columns = [&node.list_fixed_variables(&Scalar::is_fallible), partition].concat();
+    let columns: Vec<_> = node.columns.iter().copied().filter(|column| !kept_columns.contains(column)).collect();
+    rows.iter_mut().filter(|row| is_undecided(row)).for_each(|row| *row = assign_errors(row, &columns));
+}
+
+pub fn evaluate_scalar(scalar: &Scalar, row: &Assignment) -> Value {
+    scalar.evaluate(&|variable| row[variable].as_encoded(), &Bump::new()).map_or_else(|_| create_error(), Value::new)
+}
+
+fn filter_rows(rows: Vec<Assignment>, predicate: Option<&Scalar>) -> Vec<Assignment> {
+    let Some(predicate) = predicate else { return rows };
+    let filter_row = |row: Assignment| match predicate.evaluate_predicate(&|it| row[it].as_encoded(), &Bump::new()) {
+        Ok(is_true) => is_true.then_some(row),
+        Err(_) => Some(create_undecided_row(&row, &[])),
+    };
+    rows.into_iter().filter_map(filter_row).collect()
 }
 
 fn extend_row(row: &Assignment, columns: impl IntoIterator<Item = (Variable, Value)>) -> Assignment {
@@ -45,7 +114,7 @@ fn extend_row(row: &Assignment, columns: impl IntoIterator<Item = (Variable, Val
 }
 
 pub fn is_not_distinct(left: &Value, right: &Value) -> bool {
-    left.as_datum().compare(right.as_datum()).is_eq()
+    is_error(left) == is_error(right) && left.as_datum().compare(right.as_datum()).is_eq()
 }
 
 pub struct Evaluator<'a> {
@@ -57,55 +126,72 @@ impl Evaluator<'_> {
     fn evaluate_node(&self, node: &Node, bindings: &Assignment) -> Result<Vec<Assignment>, Failure> {
         let evaluate_input = |input: &Node| self.evaluate_node(input, bindings);
         match &node.operator {
-            Operator::Scan(scan) => self.evaluate_scan(scan, bindings),
+            Operator::Scan(scan) => Ok(self.evaluate_scan(scan, bindings)),
             Operator::SingleRow | Operator::PreviousRows { .. } => Ok(vec![bindings.clone()]),
             Operator::Elements { array, output } => {
-                let array = evaluate_scalar(array, bindings)?;
+                let array = evaluate_scalar(array, bindings);
+                if is_error(&array) {
+                    return Ok(vec![create_undecided_row(bindings, &[*output])]);
+                }
                 let elements = array.as_datum().as_array().unwrap_or_default().iter().filter(|it| !it.is_null());
                 let mut elements: Vec<_> = elements.map(Value::new).collect();
                 elements.sort();
                 elements.dedup();
                 Ok(elements.into_iter().map(|element| extend_row(bindings, [(*output, element)])).collect())
             }
-            Operator::Filter { input, predicate } => filter_rows(evaluate_input(input)?, Some(predicate)),
+            Operator::Filter { input, predicate } => Ok(filter_rows(evaluate_input(input)?, Some(predicate))),
             Operator::Map { input, columns } => {
                 let map_row = |row: Assignment| {
-                    let values =
-                        columns.iter().map(|(variable, scalar)| Ok((*variable, evaluate_scalar(scalar, &row)?)));
-                    Ok(extend_row(&row, values.collect::<Result<Vec<_>, _>>()?))
+                    extend_row(
+                        &row,
+                        columns.iter().map(|(variable, scalar)| (*variable, evaluate_scalar(scalar, &row))),
+                    )
                 };
-                evaluate_input(input)?.into_iter().map(map_row).collect()
+                Ok(evaluate_input(input)?.into_iter().map(map_row).collect())
             }
             Operator::Join { kind, left, right } => {
                 let mut rows = Vec::new();
-                for left_row in evaluate_input(left)? {
-                    let matches = self.evaluate_node(right, &left_row)?;
-                    if matches.is_empty() && *kind == JoinKind::Left {
-                        rows.push(extend_row(&left_row, right.columns.iter().map(|&it| (it, Value::new(Datum::Null)))));
+                for mut left_row in evaluate_input(left)? {
+                    let left_error = left_row.remove_entry(&UNDECIDED);
+                    let mut matches = self.evaluate_node(right, &left_row)?;
+                    if *kind == JoinKind::Left {
+                        for row in matches.iter_mut().filter(|row| is_undecided(row)) {
+                            *row =
+                                assign_errors(if right.has_at_most_one_row { &left_row } else { row }, &right.columns);
+                        }
+                        let nulls = right.columns.iter().map(|&it| (it, Value::new(Datum::Null)));
+                        matches.extend(matches.is_empty().then(|| extend_row(&left_row, nulls)));
                     }
-                    rows.extend(matches);
+                    rows.extend(matches.iter().map(|row| extend_row(row, left_error.clone())));
                 }
                 Ok(rows)
             }
             Operator::Reduce { input, group_key, aggregates } => {
-                self.evaluate_reduce(evaluate_input(input)?, group_key, aggregates, bindings)
+                Ok(self.evaluate_reduce(evaluate_input(input)?, group_key, aggregates, bindings))
             }
-            Operator::TopK { input, order, limit, offset } => {
-                let evaluate_bound = |scalar: &Option<Scalar>, default: usize| {
-                    let value = scalar.as_ref().map(|scalar| evaluate_scalar(scalar, bindings)).transpose()?;
-                    let integer = value.and_then(|value| value.as_datum().as_integer());
-                    integer.map_or(Ok(default), |integer| usize::try_from(integer).or(Err(Failure)))
+            Operator::TopK { input, order, limit, offset, is_implied } => {
+                let offset = evaluate_bound(offset.as_ref(), 0, bindings);
+                let Some((offset, limit)) = offset.zip(evaluate_bound(limit.as_ref(), usize::MAX, bindings)) else {
+                    return Ok(vec![create_undecided_row(bindings, &node.columns)]);
                 };
                 let mut rows = evaluate_input(input)?;
+                rows.sort_by_key(is_undecided);
                 self.sort_rows(&mut rows, order);
-                Ok(rows.into_iter().skip(evaluate_bound(offset, 0)?).take(evaluate_bound(limit, usize::MAX)?).collect())
+                rows.truncate(offset.saturating_add(limit));
+                check_keys(&mut rows, order.iter().map(|key| key.column));
+                rows.sort_by_key(is_undecided);
+                if !is_implied {
+                    spread_errors(&mut rows, node, &[]);
+                }
+                Ok(rows.into_iter().skip(offset).collect())
             }
             Operator::UnionAll { branches, outputs } => {
                 let mut rows = Vec::new();
                 for (branch, columns) in branches {
                     for row in evaluate_input(branch)? {
                         let values = columns.iter().map(|column| row[column].clone());
-                        rows.push(extend_row(bindings, outputs.iter().copied().zip(values)));
+                        let row_error = row.get(&UNDECIDED).map(|error| (UNDECIDED, error.clone()));
+                        rows.push(extend_row(bindings, outputs.iter().copied().zip(values).chain(row_error)));
                     }
                 }
                 Ok(rows)
@@ -114,7 +200,7 @@ impl Evaluator<'_> {
                 let time = self.snapshot.iter_rows(CLOCK_TABLE).next().map_or(Datum::Null, |row| row.get(0));
                 let mut row = extend_row(bindings, [(bounds[0].now, Value::new(time))]);
                 for bound in bounds {
-                    let value = evaluate_scalar(&bound.value, &row)?;
+                    let value = Some(evaluate_scalar(&bound.value, &row)).filter(|it| !is_error(it)).ok_or(Failure)?;
                     row.extend([(bound.low, value.clone()), (bound.high, value)]);
                 }
                 Ok(vec![row])
@@ -122,33 +208,49 @@ impl Evaluator<'_> {
             Operator::CompareTime { input, comparison } => {
                 let operands = vec![comparison.operand.clone(), comparison.bound.value.clone()];
                 let predicate = Scalar::new_call(Function::Compare(comparison.comparison), operands, DataType::Boolean);
-                let compare = |row: &Assignment| evaluate_scalar(&predicate, row).unwrap_or(Value::new(Datum::Null));
+                let compare = |row: &Assignment| match row[&comparison.bound.low].as_datum() {
+                    Datum::Null => Value::new(Datum::Null),
+                    _ => evaluate_scalar(&predicate, row),
+                };
                 Ok(evaluate_input(input)?
                     .iter()
                     .map(|row| extend_row(row, [(comparison.output, compare(row))]))
                     .collect())
             }
-            Operator::MaxOneRow { input } => Some(evaluate_input(input)?).filter(|rows| rows.len() <= 1).ok_or(Failure),
-            Operator::Window { input, window } => self.evaluate_window(evaluate_input(input)?, window, bindings),
+            Operator::MaxOneRow { input } => {
+                let rows = evaluate_input(input)?;
+                Ok(if rows.len() > 1 { vec![assign_errors(bindings, &node.columns)] } else { rows })
+            }
+            Operator::Window { input, window } => {
+                Ok(self.evaluate_window(evaluate_input(input)?, node, window, bindings))
+            }
             Operator::Recursion(recursion) => self.evaluate_recursion(recursion, bindings),
         }
     }
 
-    /// Evaluates the step once per previous row, with that row among the bindings.
+    /// Evaluates the step once per previous row, with that row among the bindings. If `UNION ALL` does not end, the rows
+    /// of the later half of its iterations are undecided.
     fn evaluate_recursion(&self, recursion: &Recursion, bindings: &Assignment) -> Result<Vec<Assignment>, Failure> {
         type Selector = fn(&RecursionColumn) -> Variable;
         let read_values = |row: &Assignment, select: Selector| -> Vec<Value> {
-            recursion.columns.iter().map(|column| row[&select(column)].clone()).collect()
+            recursion
+                .columns
+                .iter()
+                .map(|column| row[&select(column)].clone())
+                .chain(row.get(&UNDECIDED).cloned())
+                .collect()
         };
         let assign_values = |values: &[Value], select: Selector| {
-            extend_row(bindings, recursion.columns.iter().map(select).zip(values.to_vec()))
+            extend_row(bindings, recursion.columns.iter().map(select).chain([UNDECIDED]).zip(values.to_vec()))
         };
         let base_rows = self.evaluate_node(&recursion.base, bindings)?;
         let mut level: Rows = base_rows.iter().map(|row| read_values(row, |column| column.base)).collect();
         let (mut output, mut known_rows) = (Vec::new(), Rows::new());
         for depth in 0..=RECURSION_DEPTH_MAX {
             for values in std::mem::take(&mut level) {
-                let is_equal = |known: &Vec<Value>| known.iter().zip(&values).all(|(a, b)| is_not_distinct(a, b));
+                let is_equal = |known: &Vec<Value>| {
+                    known.len() == values.len() && known.iter().zip(&values).all(|(a, b)| is_not_distinct(a, b))
+                };
                 if recursion.is_distinct && known_rows.iter().any(is_equal) {
                     continue;
                 }
@@ -156,21 +258,44 @@ impl Evaluator<'_> {
                 output.push(extend_row(&row, [(recursion.depth, Value::new(depth))]));
                 let next_rows =
                     self.evaluate_node(&recursion.step, &assign_values(&values, |column| column.previous))?;
-                level.extend(next_rows.iter().map(|row| read_values(row, |column| column.step)));
+                // A failed condition does not end a recursion.
+                let next_rows = next_rows.iter().filter(|row| !is_undecided(row) || depth < RECURSION_DEPTH_MAX / 2);
+                level.extend(next_rows.map(|row| read_values(row, |column| column.step)));
                 known_rows.push(values);
             }
         }
-        if level.is_empty() { Ok(output) } else { Err(Failure) }
+        if !level.is_empty() {
+            if recursion.is_distinct {
+                return Err(Failure);
+            }
+            let is_late =
+                |row: &&mut Assignment| row[&recursion.depth].as_datum().as_integer() > Some(RECURSION_DEPTH_MAX / 2);
+            output.iter_mut().filter(is_late).for_each(|row| *row = create_undecided_row(row, &[]));
+        }
+        Ok(output)
     }
 
-    fn evaluate_scan(&self, scan: &Scan, bindings: &Assignment) -> Result<Vec<Assignment>, Failure> {
+    fn evaluate_scan(&self, scan: &Scan, bindings: &Assignment) -> Vec<Assignment> {
+        let mut key = scan.key.clone();
+        let mut bindings = bindings.clone();
+        let has_failed = |scalar: &Scalar| is_error(&evaluate_scalar(scalar, &bindings));
+        if key.iter().any(|(_, scalar)| has_failed(scalar)) {
+            key = scan.list_infallible_key(&has_failed);
+            bindings = create_undecided_row(&bindings, &Vec::from_iter(scan.columns.iter().map(|column| column.1)));
+            if key.is_empty() {
+                return filter_rows(vec![bindings], scan.filter.as_ref());
+            }
+        }
         let mut rows: Vec<_> = self.snapshot.iter_rows(scan.table).collect();
-        for (column, scalar) in &scan.key {
-            let value = evaluate_scalar(scalar, bindings)?;
+        for (column, scalar) in &key {
+            let value = evaluate_scalar(scalar, &bindings);
             rows.retain(|row| !value.as_datum().is_null() && row.get(*column).compare(value.as_datum()).is_eq());
         }
         let rows = rows.iter().map(|row| {
-            extend_row(bindings, scan.columns.iter().map(|&(column, variable)| (variable, Value::new(row.get(column)))))
+            extend_row(
+                &bindings,
+                scan.columns.iter().map(|&(column, variable)| (variable, row.get_encoded(column).into())),
+            )
         });
         filter_rows(rows.collect(), scan.filter.as_ref())
     }
@@ -181,7 +306,8 @@ impl Evaluator<'_> {
         group_key: &[Variable],
         aggregates: &[Aggregate],
         bindings: &Assignment,
-    ) -> Result<Vec<Assignment>, Failure> {
+    ) -> Vec<Assignment> {
+        check_keys(&mut rows, group_key.iter().copied());
         let order: Vec<_> = group_key
             .iter()
             .map(|&column| SortKey { column, is_descending: false, is_nulls_first: false, collation: Collation::C })
@@ -192,18 +318,23 @@ impl Evaluator<'_> {
         let reduce_group = |group: &[Assignment]| {
             let mut row = extend_row(bindings, group_key.iter().map(|key| (*key, group[0][key].clone())));
             for aggregate in aggregates {
-                row.insert(aggregate.output, self.evaluate_aggregate(aggregate, group)?);
+                row.insert(aggregate.output, self.evaluate_aggregate(aggregate, group));
             }
-            Ok(row)
+            let is_group_undecided = !group_key.is_empty() && group.iter().all(is_undecided);
+            if is_group_undecided { create_undecided_row(&row, &[]) } else { row }
         };
         groups.into_iter().map(reduce_group).collect()
     }
 
-    pub fn evaluate_aggregate(&self, aggregate: &Aggregate, group: &[Assignment]) -> Result<Value, Failure> {
-        let mut rows = filter_rows(group.to_vec(), aggregate.filter.as_ref())?;
+    pub fn evaluate_aggregate(&self, aggregate: &Aggregate, group: &[Assignment]) -> Value {
+        let mut rows = filter_rows(group.to_vec(), aggregate.filter.as_ref());
+        check_keys(&mut rows, aggregate.order.iter().map(|key| key.column));
         self.sort_rows(&mut rows, &aggregate.order);
         let argument = aggregate.argument.clone().unwrap_or(Scalar::new_boolean(true));
-        let mut values = rows.iter().map(|row| evaluate_scalar(&argument, row)).collect::<Result<Vec<_>, _>>()?;
+        let mut values = rows.iter().map(|row| evaluate_scalar(&argument, row)).collect::<Vec<_>>();
+        if rows.iter().any(is_undecided) || values.iter().any(is_error) {
+            return create_error();
+        }
         if aggregate.order.is_empty() {
             values.sort_by(|left, right| {
                 left.as_datum().compare_collated(right.as_datum(), &argument.data_type, aggregate.collation)
@@ -216,7 +347,12 @@ impl Evaluator<'_> {
     }
 
     pub fn sort_rows(&self, rows: &mut [Assignment], order: &[SortKey]) {
-        let compare_column = |key: &SortKey, left: Datum<'_>, right: Datum<'_>| {
+        let compare_column = |key: &SortKey, left: &Value, right: &Value| {
+            if is_error(left) || is_error(right) {
+                let is_first = |value: &Value| is_error(value) || key.is_nulls_first && value.as_datum().is_null();
+                return is_first(right).cmp(&is_first(left));
+            }
+            let (left, right) = (left.as_datum(), right.as_datum());
             let is_null = left.is_null() || right.is_null();
             let ordering = left.compare_collated(right, self.plan.get_type(key.column), key.collation);
             if (is_null && key.is_nulls_first) || (!is_null && key.is_descending) {
@@ -226,15 +362,13 @@ impl Evaluator<'_> {
             }
         };
         rows.sort_by(|left, right| {
-            let orderings = order
-                .iter()
-                .map(|key| compare_column(key, left[&key.column].as_datum(), right[&key.column].as_datum()));
+            let orderings = order.iter().map(|key| compare_column(key, &left[&key.column], &right[&key.column]));
             orderings.fold(Ordering::Equal, Ordering::then)
         });
     }
 }
 
-fn compute_aggregate(function: &AggregateFunction, data_type: &DataType, values: &[Value]) -> Result<Value, Failure> {
+fn compute_aggregate(function: &AggregateFunction, data_type: &DataType, values: &[Value]) -> Value {
     let (datums, arena) = (values.iter().map(Value::as_datum), Bump::new());
     let result = match Accumulator::new(function, data_type) {
         Some(mut accumulator) => {
@@ -243,5 +377,5 @@ fn compute_aggregate(function: &AggregateFunction, data_type: &DataType, values:
         }
         None => function.finish_ordered(datums, &arena),
     };
-    result.map(Value::new).or(Err(Failure))
+    result.map_or_else(|_| create_error(), Value::new)
 }

@@ -1,9 +1,11 @@
 //! Evaluates window functions for the reference, row by row from their definitions.
 
 use livejoin_data::{Datum, Value};
-use livejoin_sql::plan::{Frame, Ranking, Variable, Window, WindowFunction};
+use livejoin_sql::plan::{Frame, Node, Ranking, Variable, Window, WindowFunction};
 
-use super::reference::{Assignment, Evaluator, Failure, evaluate_scalar, is_not_distinct};
+use super::reference::{
+    Assignment, Evaluator, check_keys, create_undecided_row, evaluate_bound, is_not_distinct, spread_errors,
+};
 
 fn are_equal(columns: impl IntoIterator<Item = Variable>, left: &Assignment, right: &Assignment) -> bool {
     columns.into_iter().all(|column| is_not_distinct(&left[&column], &right[&column]))
@@ -34,8 +36,8 @@ impl CurrentRow<'_> {
         number as i64
     }
 
-    fn evaluate_function(&self, function: &WindowFunction, evaluator: &Evaluator<'_>) -> Result<Value, Failure> {
-        Ok(match function {
+    fn evaluate_function(&self, function: &WindowFunction, evaluator: &Evaluator<'_>) -> Value {
+        match function {
             WindowFunction::Ranking(ranking) => Value::new(self.compute_ranking(*ranking)),
             WindowFunction::Neighbor { argument, offset, default } => {
                 match (self.index.checked_add_signed(*offset).and_then(|index| self.partition.get(index)), default) {
@@ -53,10 +55,9 @@ impl CurrentRow<'_> {
                     Frame::Moving { first, last } => (first..=last).contains(&(*index as isize - self.index as isize)),
                 };
                 let indexes = (0..self.partition.len()).filter(is_in_frame);
-                evaluator
-                    .evaluate_aggregate(aggregate, &Vec::from_iter(indexes.map(|it| self.partition[it].clone())))?
+                evaluator.evaluate_aggregate(aggregate, &Vec::from_iter(indexes.map(|it| self.partition[it].clone())))
             }
-        })
+        }
     }
 }
 
@@ -64,14 +65,14 @@ impl Evaluator<'_> {
     pub fn evaluate_window(
         &self,
         mut rows: Vec<Assignment>,
+        node: &Node,
         window: &Window,
         bindings: &Assignment,
-    ) -> Result<Vec<Assignment>, Failure> {
-        let count = window.limit.as_ref().map(|limit| evaluate_scalar(&limit.count, bindings)).transpose()?;
-        let count = count.and_then(|count| count.as_datum().as_integer()).unwrap_or(i64::MAX);
-        if count < 0 {
-            return Err(Failure);
-        }
+    ) -> Vec<Assignment> {
+        let Some(count) = evaluate_bound(window.limit.as_ref().map(|limit| &limit.count), usize::MAX, bindings) else {
+            return vec![create_undecided_row(bindings, &node.columns)];
+        };
+        check_keys(&mut rows, window.partition.iter().copied().chain(window.order.iter().map(|key| key.column)));
         self.sort_rows(&mut rows, &window.order);
         let mut output = Vec::new();
         while let Some(first) = rows.first().cloned() {
@@ -79,14 +80,15 @@ impl Evaluator<'_> {
                 rows.extract_if(.., |row| are_equal(window.partition.clone(), row, &first)).collect();
             for (index, row) in partition.iter().enumerate() {
                 let current = CurrentRow { window, partition: &partition, index };
-                if window.limit.as_ref().is_none_or(|limit| current.compute_ranking(limit.ranking) <= count) {
+                if window.limit.as_ref().is_none_or(|limit| current.compute_ranking(limit.ranking) as usize <= count) {
                     let row = output.push_mut(row.clone());
                     for call in &window.calls {
-                        row.insert(call.output, current.evaluate_function(&call.function, self)?);
+                        row.insert(call.output, current.evaluate_function(&call.function, self));
                     }
                 }
             }
         }
-        Ok(output)
+        spread_errors(&mut output, node, &window.partition);
+        output
     }
 }

@@ -98,7 +98,6 @@ fn ignore_an_unreadable_row_of_a_nested_subquery_that_an_outer_operand_excludes(
 }
 
 #[test]
-#[should_panic(expected = "X1: an order on an unreadable value fails a view whose join excludes its row")]
 fn ignore_an_order_on_an_unreadable_row_that_a_later_join_excludes() {
     let template = "SELECT c.id FROM comments c $tables WHERE c.issue_id = 1 AND $tenant ORDER BY c.body LIMIT 5";
     let is_ignored = list_wrong_statements(&[template]).is_empty();

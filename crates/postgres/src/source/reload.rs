@@ -211,7 +211,7 @@ impl Ingest<'_> {
         for table in &mut schema.tables {
             let revision = self.active.origin.revisions.get(&table.id);
             let unreplicated = mapping.find_table(&table.name).filter(|_| revision.is_none());
-            table.has_unreadable_values = revision.is_some_and(|revision| revision.has_unreadable_values());
+            table.set_unreadable_columns(revision.map(|it| it.list_unreadable_columns()).unwrap_or_default());
             table.wait_reason = unreplicated.map(|it| it.describe_missing_rows().to_owned());
         }
         self.deploy_application(mapping.compile_application(schema), position);

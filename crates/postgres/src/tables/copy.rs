@@ -78,7 +78,7 @@ pub(super) struct TableCopy {
     is_behind: bool,
     /// Whether `stage` has a truncation, which the router does not see.
     is_truncated: bool,
-    /// Whether a row has had the table's first unreadable value since the last commit.
+    /// Whether a row has had a column's first unreadable value since the last commit.
     has_first_unreadable_value: bool,
 }
 
@@ -440,7 +440,7 @@ impl TableCopy {
     }
 
     /// Must precede `start_commit` and the deploy before it. Returns whether the copy needs that deploy: it has
-    /// fallen behind, or has its first unreadable value.
+    /// fallen behind, or has a column's first unreadable value.
     ///
     /// While a spilled transaction runs, it locks its rows, so other commits pass it. One that `snapshot` reports as
     /// ended may have been aborted by a crash, which the stream reports late. No commit passes it in a routed table,

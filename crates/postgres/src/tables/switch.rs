@@ -255,7 +255,7 @@ impl Tables {
             let empty_id = deployed_schema.find_table(&table.name).map(|it| it.id).filter(|&id| !ids.is_stored(id));
             table.id = copy.map(|copy| copy.id).or(empty_id).unwrap_or_else(|| ids.allocate_id());
             table.original_id = copy.and_then(|copy| copy.original_id);
-            table.has_unreadable_values = copy.is_some_and(|copy| copy.revision.has_unreadable_values());
+            table.set_unreadable_columns(copy.map(|it| it.revision.list_unreadable_columns()).unwrap_or_default());
             table.wait_reason = self.find_wait_reason(&table.name).map(str::to_owned);
             for (&index, column) in copy.iter().flat_map(|copy| &copy.revision.columns) {
                 table.columns[index].is_nullable = column.is_nullable;

@@ -11,7 +11,7 @@ use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::plan::{Aggregate, Scalar, SortKey, Variable};
 use crate::relation::{Block, VariableSet};
-use crate::scalar::{self, ScalarExt};
+use crate::scalar::ScalarExt;
 
 /// The aggregates of one `SELECT`, collected while its select list, `HAVING` and `ORDER BY` are bound.
 pub(super) struct Aggregation {
@@ -77,9 +77,8 @@ impl ExpressionBinder<'_, '_> {
             bail!(location, "DISTINCT cannot compare values of type {}; use jsonb", argument.data_type);
         }
 
-        let mut define_sort_column = |name: &str, value: Scalar| {
-            binder.define_column(&mut aggregation.input, name, guard_value(value, filter.as_ref()))
-        };
+        let mut define_sort_column =
+            |name: &str, value: Scalar| binder.define_column(&mut aggregation.input, name, value);
         let sort_columns: Vec<_> = (syntax.order_by.iter().zip(sort_values))
             .map(|(element, value)| define_sort_column(&derive_column_name(&element.expr), value))
             .collect();
@@ -162,13 +161,5 @@ impl Binder<'_> {
         let output = self.variables.create_variable(name, data_type);
         self.collations.set_derivation(output, derivation);
         output
-    }
-}
-
-/// A sort key is computed below the aggregate, so one that can fail must repeat the aggregate's `FILTER`.
-pub(super) fn guard_value(value: Scalar, filter: Option<&Scalar>) -> Scalar {
-    match filter {
-        Some(filter) if value.can_fail() => scalar::build_conditional(filter.clone(), value),
-        _ => value,
     }
 }

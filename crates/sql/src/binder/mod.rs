@@ -10,7 +10,6 @@ mod collation;
 mod derivation;
 mod domain_arrays;
 mod expression;
-mod fallible_operands;
 mod from;
 mod operator;
 mod order;

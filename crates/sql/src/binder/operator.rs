@@ -9,7 +9,6 @@ use sqlparser::tokenizer::Location;
 use super::attach_location;
 use super::derivation::Derivation;
 use super::expression::ExpressionBinder;
-use super::fallible_operands::{FallibleOperand, order_operands};
 use super::subquery::as_subquery;
 use super::syntax::{as_special_call, flatten_chain, fold_number};
 use crate::error::{Result, abbreviate_text, bail};
@@ -87,23 +86,12 @@ impl ExpressionBinder<'_, '_> {
     fn bind_connective(&mut self, chain: &Expr, operator: &BinaryOperator) -> Result<Scalar> {
         let is_conjunction = *operator == BinaryOperator::And;
         let mut operands = Vec::new();
-        let mut fallible_operands: Vec<FallibleOperand> = Vec::new();
         for operand in flatten_chain(chain, operator) {
-            let item_count = self.items.len();
             let operand = self.bind_boolean(operand, &operator.to_string())?;
             let is_deciding = if is_conjunction { Scalar::new_not(operand.clone()) } else { operand.clone() };
-            // The connective raises an operand's error only if no other operand decides its result.
-            let guard = scalar::build_is_true_or_error(&scalar::build_is_not_true(is_deciding));
-            if self.items[item_count..].iter().any(Item::can_fail) {
-                fallible_operands.push(FallibleOperand { items: self.items.split_off(item_count), guard });
-            } else {
-                // This operand needs no subquery that can fail, so it can also prevent those of earlier operands.
-                fallible_operands.iter_mut().for_each(|earlier| earlier.add_gate(&guard));
-                self.guards.push(guard);
-            }
+            self.guards.push(scalar::build_is_not_true(is_deciding));
             operands.push(operand);
         }
-        self.items.extend(order_operands(fallible_operands, &self.binder.variables));
         Ok(if is_conjunction { Scalar::new_and(operands) } else { Scalar::new_or(operands) })
     }
 

@@ -221,12 +221,10 @@ impl ExpressionBinder<'_, '_> {
         results
     }
 
-    /// A subquery that can fail is evaluated only where the enclosing `CASE`, `COALESCE`, `AND` or `OR` reads it. Any
-    /// other skips only the views whose parameters exclude it, so that its instances stay shared between rows.
+    /// A subquery skips the views whose parameters exclude it. It runs for all rows of any other view, which then share its
+    /// instances. Its error is a value, which the enclosing `CASE`, `COALESCE`, `AND` or `OR` need not read.
     fn add_subquery(&mut self, input: Block) {
-        let can_fail = input.can_fail();
-        let is_applicable =
-            |guard: &&Scalar| can_fail || self.binder.variables.is_view_constant(guard) && !guard.can_fail();
+        let is_applicable = |guard: &&Scalar| self.binder.variables.is_view_constant(guard) && !guard.can_fail();
         let gate = scalar::join_predicates(self.guards.iter().filter(is_applicable).cloned().collect());
         self.binder.non_null_variables = &self.binder.non_null_variables - &input.list_outputs();
         self.items.push(Item::Left { input, gate });

@@ -14,7 +14,7 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Location;
 
-use super::aggregate::{AggregateSyntax, guard_value};
+use super::aggregate::AggregateSyntax;
 use super::collation::find_uncollated_column;
 use super::expression::ExpressionBinder;
 use super::query::OutputColumn;
@@ -318,7 +318,7 @@ impl OperandBinder<'_, '_, '_> {
         let filter_types = self.binder.binder.take_parameter_types(untyped_parameters);
         let (arguments, is_row) = self.binder.bind_aggregate_arguments(syntax)?;
         self.binder.binder.apply_parameter_types(filter_types);
-        let condition = self.binder.guards.pop();
+        self.binder.guards.pop();
         let AggregateCall { function, argument, data_type } =
             resolve_row_aggregate(syntax.name, arguments, is_row, location)?;
         let is_incremental = matches!(function, AggregateFunction::Min | AggregateFunction::Max)
@@ -339,7 +339,7 @@ impl OperandBinder<'_, '_, '_> {
             binder.settings.bind_aggregate_argument(&function, &mut argument).map_err(attach_location(location))?;
             let resolved = binder.collations.resolve_aggregate_collation(&function, &argument, false);
             collation = resolved.map_err(attach_location(location))?;
-            column = Some(self.add_operand(syntax.arguments[0], guard_value(argument, condition.as_ref())));
+            column = Some(self.add_operand(syntax.arguments[0], argument));
         }
         let build_reference = |column| self.binder.binder.variables.build_reference(column);
         let aggregate = Aggregate {

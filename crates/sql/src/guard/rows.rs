@@ -168,7 +168,7 @@ impl RowFacts {
         let predicate = strip_comparison_with_true(predicate);
         self.true_predicates.contains(predicate)
             || match predicate.as_call() {
-                Some((Function::And | Function::IsTrueOrError, operands)) => operands.iter().all(|it| self.is_true(it)),
+                Some((Function::And, operands)) => operands.iter().all(|it| self.is_true(it)),
                 Some((Function::Or, operands)) => operands.iter().any(|operand| self.is_true(operand)),
                 Some((Function::Not, [operand])) => {
                     matches!(operand.as_call(), Some((Function::IsNull, [value])) if self.is_non_null(value))

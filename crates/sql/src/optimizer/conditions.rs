@@ -59,10 +59,6 @@ impl Conditions {
         members.chain(&self.other_predicates).flat_map(Scalar::list_variables).collect()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.other_predicates.is_empty() && self.classes.iter().all(|class| class.pending_members.is_empty())
-    }
-
     /// Removes and returns the predicates that read no `unbound` variable. Those that can fail come last.
     pub fn take_ready(&mut self, unbound: &VariableSet, known: &KnownValues, variables: &Variables) -> Vec<Scalar> {
         let is_ready = |expression: &mut Scalar| expression.list_variables().is_disjoint(unbound);

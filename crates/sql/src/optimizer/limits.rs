@@ -29,29 +29,38 @@ pub(super) struct Window {
     pub order: Vec<SortKey>,
     pub limit: Scalar,
     pub offset: Option<Scalar>,
+    pub is_implied: bool,
 }
 
 impl Window {
     pub fn from_first_row(order: Vec<SortKey>) -> Self {
-        Self { order, limit: build_row_count(1), offset: None }
+        Self { order, limit: build_row_count(1), offset: None, is_implied: false }
     }
 
     /// Builds a node whose columns and bindings the prune pass fills in.
     pub fn apply_to(self, input: Node) -> Node {
-        let Self { order, limit, offset } = self;
+        let Self { order, limit, offset, is_implied } = self;
         let has_at_most_one_row = input.has_at_most_one_row || is_single_row_limit(Some(&limit));
-        build_node(Operator::TopK { input: Box::new(input), order, limit: Some(limit), offset }, has_at_most_one_row)
+        build_node(
+            Operator::TopK { input: Box::new(input), order, limit: Some(limit), offset, is_implied },
+            has_at_most_one_row,
+        )
     }
 
     /// Returns the window without an offset that ends at the same row. An invalid bound is left to this window's error.
     pub fn include_offset(&self, order: Vec<SortKey>) -> Self {
-        let Some(offset) = &self.offset else { return Self { order, ..self.clone() } };
+        let Some(offset) = &self.offset else { return Self { order, is_implied: true, ..self.clone() } };
         let apply_bound =
             |function, value, bound| Scalar::new_call(function, vec![value, build_row_count(bound)], DataType::BigInt);
         // Both functions ignore NULL, which is no limit and an offset of zero.
         let limit = apply_bound(Function::Greatest, apply_bound(Function::Least, self.limit.clone(), ROW_COUNT_MAX), 0);
         let offset = apply_bound(Function::Least, apply_bound(Function::Greatest, offset.clone(), 0), ROW_COUNT_MAX);
-        Self { order, limit: resolve_operator("+", vec![limit, offset]).expect("both are bigint"), offset: None }
+        Self {
+            order,
+            limit: resolve_operator("+", vec![limit, offset]).expect("both are bigint"),
+            offset: None,
+            is_implied: true,
+        }
     }
 
     fn accepts_any_rows(&self) -> bool {
@@ -72,8 +81,9 @@ impl LimitPushdown<'_> {
     /// Rewrites the pruned `node` from the top down. The result is pruned too.
     pub fn rewrite_node(&mut self, node: &mut Node) {
         let required = node.columns.iter().copied().collect();
-        if let Operator::TopK { input, order, limit: Some(limit), offset } = &mut node.operator {
-            let window = Window { order: order.clone(), limit: limit.clone(), offset: offset.clone() };
+        if let Operator::TopK { input, order, limit: Some(limit), offset, is_implied } = &mut node.operator {
+            let window =
+                Window { order: order.clone(), limit: limit.clone(), offset: offset.clone(), is_implied: *is_implied };
             let has_at_most_one_row = node.has_at_most_one_row;
             *node = prune_node(self.push_window(window, take_node(input).into()), &required);
             node.has_at_most_one_row |= has_at_most_one_row;
@@ -113,6 +123,7 @@ impl LimitPushdown<'_> {
         let is_replaced =
             has_one_left_row && window.is_constant_prefix() && !later_steps.iter().any(Step::can_multiply_rows);
         let mut inner_window = window.include_offset(order);
+        inner_window.is_implied = window.is_implied || !is_replaced;
         if !is_replaced && !window.accepts_any_rows() {
             let tie_breakers = self.list_tie_breakers(&mut right, &window.order);
             inner_window.order.extend(&tie_breakers);

@@ -19,9 +19,6 @@ pub(super) struct Lowering<'a> {
     pub schema: &'a Schema,
     pub variables: &'a mut Variables,
     pub known_values: KnownValues,
-    /// These two become the plan's fields of the same names.
-    pub may_fail_on_excluded_rows: bool,
-    pub may_read_foreign_rows: bool,
     /// The first sort key of each window so far.
     ordering_columns: VariableSet,
 }
@@ -37,30 +34,18 @@ enum Stage {
     Selective(f64),
     /// Needed to decide which rows exist, but able to multiply rows.
     Required,
-    /// As `RequiredFallible`, but tests a claim, and so probably excludes the rows of other tenants.
-    RequiredFallibleWithClaim,
-    /// Needed to decide which rows exist, but able to raise an error.
-    RequiredFallible,
     /// Only extends the surviving rows.
     Extending,
 }
 
 impl<'a> Lowering<'a> {
     pub fn new(schema: &'a Schema, variables: &'a mut Variables) -> Self {
-        Self {
-            schema,
-            variables,
-            known_values: KnownValues::new(),
-            may_fail_on_excluded_rows: false,
-            may_read_foreign_rows: false,
-            ordering_columns: VariableSet::new(),
-        }
+        Self { schema, variables, known_values: KnownValues::new(), ordering_columns: VariableSet::new() }
     }
 
     pub fn lower_block(&mut self, block: Block) -> Node {
         let has_at_most_one_row = is_block_unique(self.schema, &block, &VariableSet::new());
-        let outputs = block.list_outputs();
-        let mut unbound = outputs.clone();
+        let mut unbound = block.list_outputs();
         let mut conditions = Conditions::new(&block.items, block.predicates);
         let mut items = block.items;
         let mut source = build_node(Operator::SingleRow, true);
@@ -70,39 +55,19 @@ impl<'a> Lowering<'a> {
             source = build_node(Operator::PreviousRows { columns }, false);
         }
         let gate = conditions.take_ready(&unbound, &self.known_values, self.variables);
-        let mut deferred = Vec::new();
-        let mut node = build_filter(source, self.defer_errors(gate, None, &mut deferred));
-        let mut has_tested_claim = false;
+        let mut node = build_filter(source, gate);
         while !items.is_empty() {
-            if !can_exclude_rows(&items, &conditions) {
-                node = build_filter(node, std::mem::take(&mut deferred));
-            }
-            let item = items.remove(self.select_next_item(&node, &items, &conditions, &outputs, &unbound));
+            let item = items.remove(self.select_next_item(&items, &conditions, &unbound));
             unbound = &unbound - &item.list_outputs();
             let predicates = conditions.take_ready(&unbound, &self.known_values, self.variables);
-            has_tested_claim |= self.tests_claim(&item, &predicates);
-            self.may_read_foreign_rows |= !has_tested_claim && self.has_pending_parameter(&items, &conditions);
-            let is_last = !can_exclude_rows(&items, &conditions);
-            let predicates = self.prepare_predicates(predicates, &item, is_last, &mut deferred);
             node = self.join_item(node, item, predicates);
         }
-        node = build_filter(node, deferred);
         node.has_at_most_one_row |= has_at_most_one_row;
         node
     }
 
-    fn select_next_item(
-        &self,
-        left: &Node,
-        items: &[Item],
-        conditions: &Conditions,
-        block_outputs: &VariableSet,
-        unbound: &VariableSet,
-    ) -> usize {
+    fn select_next_item(&self, items: &[Item], conditions: &Conditions, unbound: &VariableSet) -> usize {
         let mut required = conditions.list_variables();
-        let list_predicates = |item: &Item| {
-            conditions.clone().take_ready(&(unbound - &item.list_outputs()), &self.known_values, self.variables)
-        };
         let mut candidates = Vec::new();
         // An item precedes the items that read its columns, and the earliest item wins a tie.
         for (index, item) in items.iter().enumerate().rev() {
@@ -116,17 +81,8 @@ impl<'a> Lowering<'a> {
             }
             // A single row that depends on no other item can supply a key or a bound.
             let is_single_row = is_item_unique(self.schema, item, &VariableSet::new());
-            let is_subordinate = matches!(item, Item::Map(..))
-                || (item.is_never_empty() && !is_single_row)
-                || !free_variables.is_disjoint(block_outputs);
             let stage = if !is_required {
                 Stage::Extending
-            } else if is_subordinate && item.can_fail() {
-                if self.tests_claim(item, &list_predicates(item)) {
-                    Stage::RequiredFallibleWithClaim
-                } else {
-                    Stage::RequiredFallible
-                }
             } else if item.is_never_empty() && !is_single_row {
                 Stage::Required
             } else {
@@ -139,13 +95,7 @@ impl<'a> Lowering<'a> {
         }
         candidates.sort_by(|first, second| first.partial_cmp(second).expect("an estimate is not NaN"));
         let (_, best_index) = *candidates.first().expect("the first item reads no column of a later one");
-        if !self.has_avoidable_errors(&items[best_index], &list_predicates(&items[best_index])) {
-            return best_index;
-        }
-        let restriction = candidates.into_iter().find(|&(stage, index)| {
-            stage < Stage::RequiredFallible && self.is_restriction(&items[index], &list_predicates(&items[index]), left)
-        });
-        restriction.map_or(best_index, |(_, index)| index)
+        best_index
     }
 
     fn join_item(&mut self, left: Node, item: Item, mut predicates: Vec<Scalar>) -> Node {
@@ -160,7 +110,7 @@ impl<'a> Lowering<'a> {
             }
             Item::Table(reference) => {
                 // A filter on outer columns stays above the join, so that left rows share one instance per key.
-                let is_shareable = !left.has_at_most_one_row && !predicates.iter().any(Scalar::can_fail);
+                let is_shareable = !left.has_at_most_one_row;
                 let is_scanned = |predicate: &mut Scalar| {
                     !is_shareable || predicate.list_variables().is_subset(&outputs) || is_key(predicate, &outputs)
                 };
@@ -177,6 +127,8 @@ impl<'a> Lowering<'a> {
             }
             Item::MaxOneRow(input) => {
                 let right = build_node(Operator::MaxOneRow { input: Box::new(self.lower_block(input)) }, true);
+                // Several rows replace the columns by error values.
+                self.known_values.retain(|variable, _| !outputs.contains(variable));
                 build_join(JoinKind::Inner, left, right)
             }
             Item::Windows { input, windows } => {
@@ -222,7 +174,10 @@ impl<'a> Lowering<'a> {
             return input;
         }
         let has_at_most_one_row = input.has_at_most_one_row || is_single_row_limit(limit.as_ref());
-        build_node(Operator::TopK { input: Box::new(input), order, limit, offset }, has_at_most_one_row)
+        build_node(
+            Operator::TopK { input: Box::new(input), order, limit, offset, is_implied: false },
+            has_at_most_one_row,
+        )
     }
 
     /// Takes the predicates that select whole partitions out of `predicates`, and applies them below the windows.
@@ -265,20 +220,15 @@ impl<'a> Lowering<'a> {
     }
 }
 
-fn can_exclude_rows(items: &[Item], conditions: &Conditions) -> bool {
-    !conditions.is_empty() || !items.iter().all(Item::is_never_empty)
-}
-
 pub(super) fn is_key(predicate: &Scalar, outputs: &VariableSet) -> bool {
     predicate.as_lookup(outputs).is_some()
         || find_array_lookup(predicate, outputs).is_some()
         || split_keyed_disjunction(predicate, outputs).is_some()
 }
 
-/// Returns whether `predicate` reads only `columns` among an item's `outputs`, and cannot fail on their values.
+/// Returns whether `predicate` reads only `columns` among an item's `outputs`.
 pub(super) fn is_pushable(predicate: &Scalar, outputs: &VariableSet, columns: &VariableSet) -> bool {
     (&predicate.list_variables() & outputs).is_subset(columns)
-        && (!predicate.can_fail() || predicate.as_lookup(outputs).is_some())
 }
 
 /// Returns whether `predicate` is pushable, and has one result for all rows that are equal in `columns`.

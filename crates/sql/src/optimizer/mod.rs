@@ -10,15 +10,11 @@
 //!
 //! No pass uses statistics, so every node derives the same plan from the same schema and query text.
 //!
-//! An expression that can fail, such as a division, is never evaluated on a row that PostgreSQL reliably excludes
-//! first: a predicate raises its error only after all others ([`fallible`]), a selected expression follows all joins and
-//! predicates, and a subquery below `CASE` keeps its gate. A scalar subquery that reads no column of its block may precede
-//! all of it.
+//! An error is a value (see [`crate::plan`]), so a pass may move an expression that can fail like any other.
 
 mod block_copy;
 mod conditions;
 mod cost;
-mod fallible;
 mod first_rows;
 mod limits;
 mod lower;
@@ -32,7 +28,6 @@ mod recursions;
 mod rewrite;
 mod scan;
 mod time_windows;
-mod union_columns;
 mod uniqueness;
 mod window_partitions;
 mod windows;
@@ -57,7 +52,6 @@ pub(crate) fn build_plan(
     let block = rewriter.rewrite_block(block);
     let mut lowering = lower::Lowering::new(schema, &mut variables);
     let root = lowering.lower_block(block);
-    let lower::Lowering { may_fail_on_excluded_rows, may_read_foreign_rows, .. } = lowering;
     let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
     let mut root = prune::prune_node(root, &required);
     limits::LimitPushdown { schema, variables: &mut variables }.rewrite_node(&mut root);
@@ -65,6 +59,6 @@ pub(crate) fn build_plan(
     let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
     let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
     let variables = variables.infos;
-    let plan = Plan { root, variables, parameters, output, order, may_fail_on_excluded_rows, may_read_foreign_rows };
+    let plan = Plan { root, variables, parameters, output, order };
     (plan, partition_value)
 }

@@ -74,7 +74,6 @@ impl Rewriter<'_> {
         let is_child_predicate = |predicate: &Scalar| {
             matches!(item, Item::Table(_))
                 && reads_only(predicate, &children)
-                && !self.variables.can_fail_on_rows(predicate)
                 && !predicate.list_variables().is_disjoint(&child_outputs)
         };
         let (child_predicates, predicates) = reduce.input.predicates.iter().cloned().partition(is_child_predicate);

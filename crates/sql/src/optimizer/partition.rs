@@ -20,14 +20,14 @@ use livejoin_data::{DataType, FanOut, Route, RouteLink, Schema, Table};
 
 use crate::plan::{JoinKind, Node, Operator, Recursion, Scalar, Scan, Variable};
 use crate::relation::{VariableSet, Variables};
-use crate::scalar::{self, ScalarExt};
+use crate::scalar::ScalarExt;
 
 /// Marks the scans for the partition value with the best `Score`, and returns that value.
 ///
 /// The choice does not depend on `schema.routings`, so a view keeps its partition while they are built.
 pub(super) fn confine_scans(root: &mut Node, schema: &Schema, variables: &Variables) -> Option<Scalar> {
     let mut candidates: Vec<Scalar> = Vec::new();
-    for (_, value) in root.list_scans().into_iter().flat_map(list_equalities) {
+    for (_, value) in root.list_scans().into_iter().flat_map(Scan::list_equalities) {
         if variables.is_view_constant(&value) && !candidates.contains(&value) {
             candidates.push(value);
         }
@@ -40,19 +40,6 @@ pub(super) fn confine_scans(root: &mut Node, schema: &Schema, variables: &Variab
     };
     let best = candidates.into_iter().rev().max_by_key(&mut mark_scans)?;
     (mark_scans(&best).scan_count > 0).then_some(best)
-}
-
-/// Returns the column indexes that every row of `scan` equates with an expression over bindings.
-fn list_equalities(scan: &Scan) -> Vec<(usize, Scalar)> {
-    let outputs = scan.columns.iter().map(|(_, variable)| *variable).collect();
-    let mut equalities = scan.key.clone();
-    for conjunct in scan.filter.iter().cloned().flat_map(scalar::split_conjunction) {
-        if let Some((column, value)) = conjunct.as_lookup(&outputs) {
-            let indexes = scan.columns.iter().filter(|(_, variable)| *variable == column);
-            equalities.extend(indexes.map(|(index, _)| (*index, value.clone())));
-        }
-    }
-    equalities
 }
 
 /// Ranks partition values. The fields are compared in order, and the counts are of scans that need one partition.
@@ -289,7 +276,7 @@ impl<'a> Analysis<'a> {
 
     fn visit_scan(&mut self, scan: &mut Scan, existing_rows: &[RoutedRowId]) -> Option<RoutedRowId> {
         let table = self.schema.get_table(scan.table).expect("the plan was built from this schema");
-        let equalities = list_equalities(scan);
+        let equalities = scan.list_equalities();
         let pinned_equalities = equalities.iter().filter(|(_, value)| self.is_pinned(value));
         let pinned_indexes: BTreeSet<usize> = pinned_equalities.map(|(index, _)| *index).collect();
         let pinned_columns = scan.columns.iter().filter(|(index, _)| pinned_indexes.contains(index));

@@ -37,7 +37,6 @@ impl Rewriter<'_> {
             result.items.splice(index..index, input.items);
             result.predicates.extend(input.predicates);
         }
-        self.defer_union_columns(&mut result);
         derive_view_equalities(&mut result, self.variables);
         result
     }

@@ -24,7 +24,7 @@ pub(super) fn add_time_operators(
     let Some(now) = clock.now else { return root };
     // Pushing limits down can leave unused comparisons.
     let mut root = prune_node(root, required);
-    let mut planner = WindowPlanner { clock, now, variables, bounds: Vec::new(), evaluated_operand: None };
+    let mut planner = WindowPlanner { clock, now, variables, bounds: Vec::new() };
     planner.rewrite_node(&mut root);
     if planner.bounds.is_empty() {
         return root;
@@ -38,8 +38,6 @@ struct WindowPlanner<'a> {
     now: Variable,
     variables: &'a mut Variables,
     bounds: Vec<TimeBound>,
-    /// That of the current scan's first comparison, such as `created_at::date`. It is evaluated whatever the window.
-    evaluated_operand: Option<Scalar>,
 }
 
 /// `operand comparison bound`, as the binder leaves it: an inequality.
@@ -105,18 +103,12 @@ impl<'a> WindowPlanner<'a> {
     fn add_comparison(&mut self, input: &mut Node, expression: &Scalar) -> Scalar {
         let BoundComparison { operand, comparison, bound } = self.match_comparison(expression).expect("it has matched");
         let bound = self.ensure_bound(bound);
-        let at_low = build_comparison(operand, comparison, self.variables.build_reference(bound.low));
         let output = self.variables.create_variable("is_in_time", DataType::Boolean);
         let comparison = Box::new(TimeComparison { output, operand: operand.clone(), comparison, bound });
         let has_at_most_one_row = input.has_at_most_one_row;
         *input =
             build_node(Operator::CompareTime { input: Box::new(take_node(input)), comparison }, has_at_most_one_row);
-        let output = self.variables.build_reference(output);
-        // The output is NULL if the operand fails. The error is raised here, where a `CASE` may prevent it.
-        match operand.is_fallible() {
-            true => Scalar::new_call(Function::Coalesce, vec![output, at_low], DataType::Boolean),
-            false => output,
-        }
+        self.variables.build_reference(output)
     }
 
     /// Makes the filter of `scan` accept every row that it accepts at some time of the window. Returns the exact rest.
@@ -126,14 +118,7 @@ impl<'a> WindowPlanner<'a> {
         for conjunct in scalar::split_conjunction(filter) {
             let conjunct = scalar::strip_is_true(&conjunct);
             if self.find_innermost_comparison(conjunct).is_some() {
-                if exact.is_empty() {
-                    let comparison = scalar::as_is_true_or_error(conjunct).unwrap_or(conjunct);
-                    self.evaluated_operand = self.match_comparison(comparison).map(|it| it.operand.clone());
-                }
                 relaxed.push(self.relax_predicate(conjunct, true));
-                exact.push(conjunct.clone());
-            } else if conjunct.is_fallible() && !exact.is_empty() {
-                // Whether it fails must not depend on the window.
                 exact.push(conjunct.clone());
             } else {
                 relaxed.push(conjunct.clone());
@@ -149,9 +134,6 @@ impl<'a> WindowPlanner<'a> {
             return self.relax_comparison(operand, if outcome { comparison } else { comparison.negate() }, bound);
         }
         match predicate.as_call() {
-            Some((Function::IsTrueOrError, [operand])) if outcome => {
-                scalar::build_is_true_or_error(&self.relax_predicate(operand, true))
-            }
             Some((Function::Not, [operand])) => self.relax_predicate(operand, !outcome),
             Some((connective @ (Function::And | Function::Or), operands)) => {
                 let operands = operands.iter().map(|operand| self.relax_predicate(operand, outcome)).collect();
@@ -179,10 +161,8 @@ impl<'a> WindowPlanner<'a> {
         Scalar::new_and(conditions)
     }
 
-    /// Returns whether `expression` may be evaluated on the rows that only the window admits.
     fn is_window_independent(&self, expression: &Scalar) -> bool {
-        (!expression.is_fallible() || self.evaluated_operand.as_ref() == Some(expression))
-            && self.find_innermost_comparison(expression).is_none()
+        self.find_innermost_comparison(expression).is_none()
     }
 
     fn get_window_end(&mut self, bound: &Scalar, is_low: bool) -> Scalar {

@@ -169,8 +169,6 @@ impl Rewriter<'_> {
         let (parent_outputs, child_outputs) = (parents.list_outputs(), children.list_outputs());
         let is_valid = parents.items.iter().any(|item| matches!(item, Item::Table(_)))
             && children.items.iter().any(|item| !matches!(item, Item::Map(..)))
-            // Parents without children are in no partition, so PostgreSQL may never evaluate an expression on them.
-            && !input.can_fail()
             && has_all_keys(input, |index| is_parent[index])
             && partition.is_subset(&compute_closure(self.schema, input, &parent_outputs).fixed)
             && window.calls.iter().flat_map(|call| call.function.list_operands()).all(|it| child_outputs.contains(&it));

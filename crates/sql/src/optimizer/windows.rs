@@ -46,7 +46,7 @@ impl Rewriter<'_> {
         for item in &mut block.items {
             let page = match item {
                 Item::TopK(TopK { order, limit: Some(limit), offset, .. }) => {
-                    Some(Page { order: order.clone(), limit: limit.clone(), offset: offset.clone() })
+                    Some(Page { order: order.clone(), limit: limit.clone(), offset: offset.clone(), is_implied: false })
                 }
                 _ => None,
             };
@@ -101,7 +101,10 @@ impl Rewriter<'_> {
                 let is_top_k =
                     |limit: &mut RankLimit| limit.ranking == Ranking::RowNumber && window.partition.is_empty();
                 if let Some(limit) = window.limit.take_if(is_top_k) {
-                    input = apply_page(input, Page { order: window.order.clone(), limit: limit.count, offset: None });
+                    input = apply_page(
+                        input,
+                        Page { order: window.order.clone(), limit: limit.count, offset: None, is_implied: false },
+                    );
                 }
                 result.items.push(Item::Windows { input, windows });
                 result
@@ -223,7 +226,7 @@ fn limit_input_to_page(input: &mut Block, windows: &[Window], enclosure: &mut En
     (later_row_count > 0).then_some(shown_rows)
 }
 
-fn apply_page(input: Block, Page { order, limit, offset }: Page) -> Block {
+fn apply_page(input: Block, Page { order, limit, offset, .. }: Page) -> Block {
     Item::TopK(TopK { input, order, limit: Some(limit), offset }).into()
 }
 

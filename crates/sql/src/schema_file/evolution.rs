@@ -103,6 +103,7 @@ fn build_table(
         wait_reason: None,
         original_id: None,
         has_unreadable_values: false,
+        unreadable_columns: Vec::new(),
     })
 }
 

@@ -9,7 +9,6 @@ use livejoin_data::{append_key, encode_row};
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexDefinition, KeyDemand};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_element};
-use crate::operator::unreadable::is_undecided;
 use crate::operator::{INSERT, RETRACT};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Location, Scalar, Source};
@@ -28,7 +27,7 @@ pub(crate) enum LookupKind {
     Rows,
 }
 
-/// No expression of a lookup can fail, so a delta join counts no errors.
+/// No expression of a lookup can fail, or reads an error value.
 pub(crate) struct Lookup {
     pub kind: LookupKind,
     /// An index into the program's inputs.
@@ -42,18 +41,9 @@ pub(crate) struct Lookup {
     pub right_columns: ColumnSet,
     /// Whether a left row without a match is dropped.
     pub is_inner: bool,
-    /// See [`is_undecided`].
-    pub keeps_undecided_rows: bool,
 }
 
 impl Lookup {
-    /// Tests the `filter` of [`LookupKind::Row`].
-    #[inline]
-    pub(super) fn test_row(&self, filter: &Option<Scalar>, environment: Environment<'_>, arena: &Bump) -> bool {
-        test_filter(filter, environment, arena)
-            || self.keeps_undecided_rows && filter.as_ref().is_some_and(|filter| is_undecided(filter, environment))
-    }
-
     /// Returns the key of a left row, encoded in `buffer`, or `None` if it contains NULL.
     #[inline]
     pub fn encode_key<'a>(&self, left: Environment<'_>, buffer: &'a mut Vec<u8>, arena: &Bump) -> Option<&'a [u8]> {
@@ -93,7 +83,7 @@ impl Lookup {
 }
 
 #[inline]
-fn test_filter(filter: &Option<Scalar>, environment: Environment<'_>, arena: &Bump) -> bool {
+pub(super) fn test_filter(filter: &Option<Scalar>, environment: Environment<'_>, arena: &Bump) -> bool {
     filter.as_ref().is_none_or(|filter| environment.evaluate_predicate(filter, arena).expect(INFALLIBLE))
 }
 

@@ -11,7 +11,6 @@ mod lookup;
 mod multi_row;
 mod probes;
 mod single_row;
-mod unreadable;
 
 use std::rc::Rc;
 
@@ -20,7 +19,6 @@ use smallvec::SmallVec;
 use self::large_keys::{KeySnapshot, LargeKeyRead};
 pub(crate) use self::lookup::{CountRows, Lookup, LookupIndex, LookupKind};
 pub(crate) use self::probes::{LeftProbes, RightProbes};
-pub(crate) use self::unreadable::LookupReader;
 use super::join::Shape;
 use super::row_table::{RowHeader, RowTable};
 use super::{Buffers, Context, InputReader};

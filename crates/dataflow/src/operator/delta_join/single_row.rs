@@ -1,6 +1,6 @@
 //! Lookups that extend a left row by one source: a row by its primary key, or a count.
 
-use super::lookup::{decode_count, test_right_filter};
+use super::lookup::{decode_count, test_filter, test_right_filter};
 use super::{DeltaJoin, DeltaJoinDefinition, LeftChange, LookupKind, RightChange};
 use crate::arrangement::Cursor;
 use crate::bytes::are_bytes_equal;
@@ -57,12 +57,11 @@ impl DeltaJoin {
         context: &mut Context<'_>,
     ) {
         let source_index = definition.left.width + change.lookup_index;
-        let lookup = &definition.lookups[change.lookup_index];
         self.visit_left_rows(definition, change, context, |rows, slot, context| {
             let mut tuple = copy_tuple(rows.get_sources(slot));
             let old_source = std::mem::replace(&mut tuple[source_index], change.new.cloned());
             let environment = context.bindings.get_environment(context.scope, rows.get_header(slot).binding, &tuple);
-            let new_source = change.new.filter(|_| lookup.test_row(filter, environment, &context.buffers.arena));
+            let new_source = change.new.filter(|_| test_filter(filter, environment, &context.buffers.arena));
             if old_source.is_some() || new_source.is_some() {
                 replace_source(definition, rows, slot, source_index, new_source.cloned(), context);
             }
@@ -154,7 +153,7 @@ impl DeltaJoin {
                     }
                 });
                 let environment = context.bindings.get_environment(context.scope, binding, tuple);
-                if !lookup.test_row(filter, environment, &context.buffers.arena) {
+                if !test_filter(filter, environment, &context.buffers.arena) {
                     tuple[source_index] = None;
                 }
             }

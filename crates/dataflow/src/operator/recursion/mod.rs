@@ -7,28 +7,34 @@
 //! With `UNION ALL`, a row's id derives from its whole ancestry. Each row thus has one derivation, retracting it
 //! retracts its descendants, and this operator needs no state. A change costs O(1) per row that it changes.
 //! For `UNION`, see [`distinct`].
+//!
+//! The descendants of an undecided row are undecided. So are those of a row that closes a cycle: they repeat the cycle
+//! once, and stand for all its later repetitions.
 
 mod distinct;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use livejoin_data::{Datum, append_datum};
+use livejoin_data::{Datum, EvaluationError, append_datum};
 
 use self::distinct::DistinctRows;
+use super::errors::append_result;
 use super::{Context, INSERT, Operator, RETRACT};
 use crate::ViewError;
 use crate::collections::Slot;
+use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Location, RowChange, Source, Tuple, create_tuple};
 
 /// The most steps that may lead to a row.
 pub(crate) const RECURSION_DEPTH_MAX: i64 = if cfg!(test) { 40 } else { 1_000 };
 
-/// An input row is one source: the query's columns, its depth, and its checkpoint. A row that is fed back has the
-/// `read_columns`, and then the depth and the checkpoint of its successors.
+/// An input row is one source: the query's columns, its depth, its checkpoint and its row error. A row that is fed back
+/// has the `read_columns`, and then the depth and the checkpoint of its successors.
 pub(crate) struct RecursionDefinition {
     pub name: Box<str>,
+    /// The last is the row error, as in `deciding_columns`.
     pub read_columns: Vec<Location>,
     /// See [`livejoin_sql::plan::RecursionColumn::is_deciding`].
     pub deciding_columns: Vec<Location>,
@@ -91,13 +97,34 @@ impl RecursionDefinition {
             encode_columns(&self.deciding_columns, tuple, &mut buffers.bytes);
             let hash = hasher.hash_bytes(&buffers.bytes) as i64;
             if depth > 0 && hash == checkpoint {
-                return Err(ViewError::RecursionCycle { name: self.name.clone() });
+                return Ok(self.repeat_cycle(tuple, depth, &mut buffers.bytes, hasher));
             }
             self.check_depth(depth)?;
             let checkpoint = if (depth as u64 + 1).is_power_of_two() { hash } else { checkpoint };
             encode_columns(&self.read_columns, tuple, &mut buffers.bytes);
-            Ok(finish_feedback_row(&mut buffers.bytes, depth, checkpoint))
-        })
+            Ok(Some(finish_feedback_row(&mut buffers.bytes, depth, checkpoint)))
+        })?
+    }
+
+    /// Returns the undecided row that continues after `tuple`, which closes a cycle, unless `tuple` is undecided too.
+    #[cold]
+    fn repeat_cycle(&self, tuple: &[Source], depth: i64, bytes: &mut Vec<u8>, hasher: &KeyedHasher) -> Option<Tuple> {
+        if self.read_columns.last()?.read(tuple).is_unreadable() {
+            return None;
+        }
+        let message = format!(
+            "recursive query \"{}\" never ends, because its rows form a cycle; use UNION, or stop at a row that is \
+             already on the path",
+            self.name
+        );
+        let encode_with_error = |columns: &[Location], bytes: &mut Vec<u8>| {
+            encode_columns(&columns[..columns.len() - 1], tuple, bytes);
+            append_result(bytes, Err(EvaluationError::from_messages(&message, "")));
+        };
+        encode_with_error(&self.deciding_columns, bytes);
+        let checkpoint = hasher.hash_bytes(bytes) as i64;
+        encode_with_error(&self.read_columns, bytes);
+        Some(finish_feedback_row(bytes, depth, checkpoint))
     }
 }
 

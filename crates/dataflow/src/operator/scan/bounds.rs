@@ -90,7 +90,7 @@ impl Analysis<'_> {
                 _ => intervals.flatten().reduce(|left, right| (left.0.min(right.0), left.1.max(right.1))),
             };
         }
-        // An error is left to the filter, which raises it only if a row reaches the expression.
+        // A condition that fails excludes no row.
         if !classify_columns(predicate).reads_row {
             return (self.environment.evaluate_predicate(predicate, &self.arena) != Ok(false)).then_some(ALL_VALUES);
         }

@@ -11,17 +11,18 @@ use super::bounds::{PositionBounds, compute_bounds};
 use super::range_condition::classify_columns;
 use crate::arrangement::{ColumnSet, IndexDefinition, KeyDemand};
 use crate::collections::{Interval, Slot};
-use crate::operator::filter::Filter;
+use crate::operator::errors::create_error_row;
 use crate::operator::top_k::WindowBounds;
-use crate::operator::{Buffers, Context, INSERT};
+use crate::operator::{Buffers, Context};
 use crate::stored_row::StoredRow;
-use crate::tuple::{Environment, Location, Scalar, Source, Tuple, create_tuple};
+use crate::tuple::{Environment, Location, Scalar, Source, Tuple, copy_tuple, create_tuple};
 
 /// A filter that reads this many bytes of a row costs as much as one more row.
 const FILTERED_BYTES_PER_WORK: usize = 128;
 
 pub(super) type Key = SmallVec<[u8; 16]>;
 
+#[derive(Clone)]
 pub(crate) struct ScanDefinition {
     /// An index into the program's scans.
     pub number: usize,
@@ -34,7 +35,14 @@ pub(crate) struct ScanDefinition {
     pub left_width: Option<usize>,
     /// Everything that the plan reads of a row.
     pub columns: ColumnSet,
-    pub filter: Option<Filter>,
+    /// The scan also emits a row on which it fails. A later operator evaluates it again, and marks that row as undecided.
+    pub filter: Option<Scalar>,
+    /// Whether `filter` may read an error value in a stored row.
+    pub filters_unreadable_values: bool,
+    /// Whether the sort key of a page can fail where `filter` bounds it. The read then starts at the first row.
+    pub is_unbounded: bool,
+    /// If set, a key that fails yields one row with this many error values. Otherwise it yields none.
+    pub error_column_count: Option<usize>,
     /// See [`find_gate`].
     pub gate: Option<Scalar>,
     /// Derived from `filter`.
@@ -47,9 +55,7 @@ pub(crate) struct ScanDefinition {
 }
 
 /// Limits a scan to the first rows in the order of its index.
-///
-/// Such a scan reads a row several times, so it counts no errors: it emits a row on which its filter fails, and a later
-/// operator evaluates the filter again.
+#[derive(Clone)]
 pub(crate) struct PageDefinition {
     pub bounds: WindowBounds,
     /// `None` if the scan emits exactly the rows within `bounds`. Otherwise it emits as many first rows as it takes for
@@ -68,11 +74,10 @@ pub(crate) struct PageTarget {
     pub has_same_tie_order: bool,
 }
 
-/// Returns the leading conjuncts of `filter` that read only the binding and cannot fail. A binding for which they are
-/// false reads no row.
+/// Returns the conjuncts of `filter` that read only the binding. A binding for which they are false reads no row.
 pub(crate) fn find_gate(filter: &Scalar) -> Option<Scalar> {
     let conjuncts = filter.clone().into_conjuncts().into_iter();
-    let gates: Vec<_> = conjuncts.take_while(|it| !classify_columns(it).reads_row && !it.is_fallible()).collect();
+    let gates: Vec<_> = conjuncts.filter(|it| !classify_columns(it).reads_row).collect();
     (!gates.is_empty()).then(|| Scalar::new_and(gates))
 }
 
@@ -96,23 +101,31 @@ impl ScanDefinition {
         Some(if page.target.is_some() { 0..range.end.saturating_add(range.end / 2 + 1) } else { range })
     }
 
-    /// Returns the key and the interval of `binding`, unless no row can match.
+    /// Returns the key and the interval of `binding`, unless no row can match or the key fails.
     #[inline]
     pub(super) fn compute_lookup(&self, binding: Slot, context: &mut Context<'_>) -> Option<(Key, Interval)> {
-        context.try_compute(binding, &[], INSERT, |environment, buffers| {
-            let Some(key) = self.evaluate_key(environment, buffers)? else { return Ok(None) };
-            let interval = match self.range_condition.as_ref().zip(self.filter.as_ref()) {
-                Some((condition, filter)) => condition.compute_interval(&filter.predicate, environment, buffers),
-                None => Some(0..=0),
-            };
-            Ok(interval.map(|interval| (key, interval)))
-        })?
+        let key = self.compute_key(binding, &[], context)?;
+        let Some((condition, filter)) = self.range_condition.as_ref().zip(self.filter.as_ref()) else {
+            return Some((key, 0..=0));
+        };
+        let environment = context.bindings.get_environment(context.scope, binding, &[]);
+        Some((key, condition.compute_interval(filter, environment, context.buffers)?))
     }
 
-    /// Returns the key of a `left` row, unless no row can match. The key of a joined scan cannot fail.
+    /// Returns the key of a `left` row, unless no row can match or the key fails.
+    #[inline]
     pub(super) fn compute_key(&self, binding: Slot, left: &[Source], context: &mut Context<'_>) -> Option<Key> {
-        context
-            .try_compute(binding, left, INSERT, |environment, buffers| Ok(self.evaluate_key(environment, buffers)?))?
+        self.evaluate_key(context.bindings.get_environment(context.scope, binding, left), context.buffers).ok()?
+    }
+
+    /// Returns `left` with a row of error values, which stands for any row of the table, if its key fails.
+    pub(super) fn join_error_row(&self, binding: Slot, left: &[Source], context: &mut Context<'_>) -> Option<Tuple> {
+        let column_count = self.error_column_count?;
+        let environment = context.bindings.get_environment(context.scope, binding, left);
+        let error = self.evaluate_key(environment, context.buffers).err()?;
+        let mut tuple = copy_tuple(left);
+        tuple.push(Some(create_error_row(&error.redact_values(), column_count)));
+        Some(tuple)
     }
 
     #[inline]
@@ -121,6 +134,7 @@ impl ScanDefinition {
         environment: Environment<'_>,
         buffers: &mut Buffers,
     ) -> Result<Option<Key>, EvaluationError> {
+        buffers.arena.reset();
         if self.gate.as_ref().is_some_and(|gate| environment.evaluate_predicate(gate, &buffers.arena) == Ok(false)) {
             return Ok(None);
         }
@@ -144,23 +158,13 @@ impl ScanDefinition {
         let environment = context.bindings.get_environment(context.scope, binding, &[]);
         let compute = |predicate: &Scalar| compute_bounds(predicate, self.index.get_order(), environment);
         match &self.filter {
-            Some(filter) if self.page.is_some() => compute(&filter.predicate),
+            Some(filter) if self.page.is_some() && !self.is_unbounded => compute(filter),
             _ if self.read_conditions.is_empty() => PositionBounds::default(),
             _ => compute(&Scalar::new_and(self.read_conditions.clone())),
         }
     }
 
-    /// Returns true for every row that a read skips. The filter must not see it, or an error would not cancel.
-    #[inline]
-    fn is_outside_bounds(&self, binding: Slot, tuple: &[Source], context: &mut Context<'_>) -> bool {
-        self.read_conditions.iter().any(|condition| {
-            context.buffers.arena.reset();
-            let environment = context.bindings.get_environment(context.scope, binding, tuple);
-            environment.evaluate_predicate(condition, &context.buffers.arena) == Ok(false)
-        })
-    }
-
-    /// Tests a row that a read has visited. The filter sees the same rows as for updates, or its errors would not cancel.
+    /// Tests a row that a read has visited. It must select the same rows as an update does.
     #[inline]
     pub(super) fn select_row(
         &self,
@@ -168,36 +172,23 @@ impl ScanDefinition {
         key: &[u8],
         interval: &Interval,
         row: &StoredRow,
-        weight: i64,
         context: &mut Context<'_>,
     ) -> Option<Tuple> {
         let buffer = &mut context.buffers.bytes;
         let is_candidate =
             interval.contains(&self.compute_point(row, buffer)) && self.index.key.has_key(row, key, buffer);
-        is_candidate.then(|| self.filter_row(binding, row, weight, context)).flatten()
+        is_candidate.then(|| self.filter_row(binding, row, context)).flatten()
     }
 
     #[inline]
-    pub(super) fn filter_row(
-        &self,
-        binding: Slot,
-        row: &StoredRow,
-        weight: i64,
-        context: &mut Context<'_>,
-    ) -> Option<Tuple> {
+    pub(super) fn filter_row(&self, binding: Slot, row: &StoredRow, context: &mut Context<'_>) -> Option<Tuple> {
         let work = self.estimate_work(binding, row, context);
         context.bindings.add_work(context.scope, binding, || work);
         let tuple = create_tuple(row.clone());
-        let is_selected = match &self.filter {
-            None => true,
-            Some(filter) if self.page.is_none() => {
-                !self.is_outside_bounds(binding, &tuple, context) && filter.test_row(binding, &tuple, weight, context)
-            }
-            // A row that the index omits must not be selected by an error of another condition.
-            Some(filter) => {
-                filter.evaluate_row(binding, &tuple, context).unwrap_or_else(|_| self.index.contains_row(row))
-            }
-        };
+        let is_selected = self
+            .filter
+            .as_ref()
+            .is_none_or(|filter| context.evaluate_predicate(filter, binding, &tuple).unwrap_or(true));
         is_selected.then_some(tuple)
     }
 
@@ -208,7 +199,7 @@ impl ScanDefinition {
             is_unchanged &= location.is_in_binding()
                 || old.get_column(location.column).as_bytes() == new.get_column(location.column).as_bytes();
         };
-        self.filter.iter().for_each(|filter| filter.predicate.visit_columns(&mut compare_column));
+        self.filter.iter().for_each(|filter| filter.visit_columns(&mut compare_column));
         is_unchanged
     }
 

@@ -20,7 +20,6 @@ mod row_holders;
 mod substrings;
 mod suspended;
 mod trigram_index;
-mod unreadable;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -33,7 +32,7 @@ pub(crate) use self::definition::{PageDefinition, PageTarget, ScanDefinition, fi
 use self::joined::JoinedPages;
 use self::page::add_slack;
 use self::pages::Pages;
-pub(crate) use self::range_condition::RangeCondition;
+pub(crate) use self::range_condition::{RangeCondition, list_bounded_operands};
 use self::suspended::SuspendedReads;
 use self::trigram_index::Candidates;
 use super::sorted_rows::LimitedRows;
@@ -42,9 +41,9 @@ use crate::arrangement::{Arrangement, Cursor, RangeRead, ReadOutcome, SortPositi
 use crate::bytes::are_bytes_equal;
 use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow, prefetch_front, prefetch_value};
 use crate::eviction::KeyUse;
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyedHasher, combine_hashes};
 use crate::stored_row::StoredRow;
-use crate::tuple::RowChange;
+use crate::tuple::{RowChange, SINGLE_ROW_ID};
 
 /// Bounds the work for one row of a shared read.
 const SHARED_READ_PAGE_COUNT_MAX: usize = 128;
@@ -218,7 +217,11 @@ impl Scan {
             return 0;
         }
         let Some(range) = self.definition.compute_range(binding, context) else { return 0 };
-        let Some((key, interval)) = self.definition.compute_lookup(binding, context) else { return 0 };
+        let Some((key, interval)) = self.definition.compute_lookup(binding, context) else {
+            let error_row = self.definition.join_error_row(binding, &[], context);
+            context.emit(binding, SINGLE_ROW_ID, None, error_row);
+            return 0;
+        };
         // The scan keeps this copy of the key until the binding is removed or cleared, which releases the count.
         context.count_bytes(binding, key.len(), INSERT);
         let long_hash = context.hasher.hash_bytes(&key);
@@ -254,6 +257,11 @@ impl Scan {
 
     /// Must not run while a read is unfinished.
     pub fn apply_left_change(&mut self, change: RowChange, arrangement: &mut Arrangement, context: &mut Context<'_>) {
+        if self.definition.error_column_count.is_some() {
+            let [old, new] = [&change.old, &change.new]
+                .map(|left| self.definition.join_error_row(change.binding, left.as_ref()?, context));
+            context.emit_counted(change.binding, combine_hashes(change.id, SINGLE_ROW_ID), old, new);
+        }
         self.joined_pages.as_mut().expect("the scan has a left input").apply_left_change(change, arrangement, context);
     }
 
@@ -406,8 +414,8 @@ impl Scan {
                 let compute_position = |row| definition.index.compute_position(row, context.hasher, &mut Vec::new());
                 row.filter(|row| unread_position.is_none_or(|unread_position| compute_position(row) < *unread_position))
             });
-            let old = old.and_then(|row| definition.filter_row(binding, row, RETRACT, context));
-            let new = new.and_then(|row| definition.filter_row(binding, row, INSERT, context));
+            let old = old.and_then(|row| definition.filter_row(binding, row, context));
+            let new = new.and_then(|row| definition.filter_row(binding, row, context));
             if old.is_none() && new.is_none() {
                 return work += definition.estimate_work(binding, row, context);
             }
@@ -442,7 +450,7 @@ impl Scan {
         let (definition, hasher, mut work) = (&*self.definition, context.hasher, 0);
         input.arrangement.visit_rows(self.index_number, hasher.hash_bytes(key) as u32, input.cursor, hasher, |row| {
             work += definition.estimate_work(binding, row, context);
-            if let Some(tuple) = definition.select_row(binding, key, interval, row, INSERT, context) {
+            if let Some(tuple) = definition.select_row(binding, key, interval, row, context) {
                 context.emit(binding, hasher.hash_bytes(row.get_key()), None, Some(tuple));
             }
         });
@@ -474,7 +482,7 @@ impl Scan {
             if end.as_ref().is_some_and(|end| position >= &end[..]) {
                 return ControlFlow::Break(());
             }
-            if let Some(tuple) = definition.select_row(binding, key, interval, row, weight, context) {
+            if let Some(tuple) = definition.select_row(binding, key, interval, row, context) {
                 let (old, new) = if weight == INSERT { (None, Some(tuple)) } else { (Some(tuple), None) };
                 definition.count_rows(binding, weight as i32, context);
                 context.emit(binding, hasher.hash_bytes(row.get_key()), old, new);

@@ -19,8 +19,8 @@ use crate::bytes::are_bytes_equal;
 use crate::collections::{IntervalIndex, MultiIndex, Slot};
 use crate::eviction::KeyUse;
 use crate::hash::KeyedHasher;
+use crate::operator::Context;
 use crate::operator::sorted_rows::LimitedRows;
-use crate::operator::{Context, INSERT};
 use crate::stored_row::StoredRow;
 use crate::tuple::RowChange;
 
@@ -67,10 +67,6 @@ impl Pages {
 
     pub fn has_searches(&self) -> bool {
         self.texts.get_count() > 0
-    }
-
-    pub fn iter_pages(&self) -> impl Iterator<Item = (Slot, &Page)> {
-        self.pages.iter().map(|(&binding, indexed)| (binding, &indexed.page))
     }
 
     /// Returns the page's key.
@@ -204,12 +200,7 @@ impl Pages {
             }
             let [old, new] = [old, new].map(|row| {
                 // A page counts no errors, so the weight is irrelevant.
-                definition.filter_row(
-                    binding,
-                    row.filter(|row| page.may_select_row(row, &mut self.texts))?,
-                    INSERT,
-                    context,
-                )
+                definition.filter_row(binding, row.filter(|row| page.may_select_row(row, &mut self.texts))?, context)
             });
             if old.is_none() && new.is_none() && !can_enter_page {
                 // The index of holders bounds this work, so it is no reason for the page to read its rows again.

@@ -16,6 +16,7 @@ use crate::tuple::{Environment, Scalar};
 
 const ALL_POINTS: Interval = 0..=u128::MAX;
 
+#[derive(Clone)]
 pub(crate) struct RangeCondition {
     column: u32,
     data_type: DataType,
@@ -71,10 +72,6 @@ impl RowComparison<'_> {
 
 pub(super) fn match_comparison(predicate: &Scalar) -> Option<RowComparison<'_>> {
     use Comparison::*;
-    // With a column as its operand, only the value can fail, and a value that fails bounds no interval.
-    if let Some((Function::IsTrueOrError, [comparison])) = predicate.as_call() {
-        return match_comparison(comparison).filter(|comparison| comparison.operand.as_column().is_some());
-    }
     let (function, [left, right]) = predicate.as_call()? else { return None };
     let (operator, collation) = match *function {
         Function::Compare(operator @ (Equal | NotEqual)) => (operator, None),
@@ -95,11 +92,19 @@ pub(super) fn match_comparison(predicate: &Scalar) -> Option<RowComparison<'_>> 
 pub(super) fn match_connective(predicate: &Scalar) -> Option<(&Function, &[Scalar])> {
     match predicate.as_call()? {
         call @ (Function::And | Function::Or, _) => Some(call),
-        // The planner writes this before a conjunct that can fail.
+        // This is the form of `IS TRUE`.
         (Function::Coalesce, [operand, default]) if default.as_literal() == Some(false.into()) => {
             Some((&Function::And, std::slice::from_ref(operand)))
         }
         _ => None,
+    }
+}
+
+/// Returns the expressions over the scanned row by which `predicate` can bound a read.
+pub(crate) fn list_bounded_operands(predicate: &Scalar) -> Vec<&Scalar> {
+    match match_connective(predicate) {
+        Some((_, operands)) => operands.iter().flat_map(list_bounded_operands).collect(),
+        None => match_comparison(predicate).map(|comparison| comparison.operand).into_iter().collect(),
     }
 }
 
@@ -142,7 +147,7 @@ impl RangeCondition {
                 _ => intervals.flatten().reduce(|left, right| span_intervals(&left, &right)),
             };
         }
-        // An error is left to the filter, which raises it only if a row reaches the expression.
+        // A condition that fails excludes no row.
         if !classify_columns(predicate).reads_row {
             return (environment.evaluate_predicate(predicate, &buffers.arena) != Ok(false)).then_some(ALL_POINTS);
         }

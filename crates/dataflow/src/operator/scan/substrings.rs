@@ -108,31 +108,22 @@ impl Substring {
         let (text, mut converted_pattern) = (SearchedText { value: value.clone(), case_collation }, Vec::new());
         text.convert_case(pattern, &mut converted_pattern);
         let literal = converted_pattern.split(|byte| b"%_\\".contains(byte)).max_by_key(|literal| literal.len())?;
-        // A pattern that ends with the escape character may be an error, which the filter must raise.
+        // A pattern that ends with the escape character may be an error, which rejects no row.
         let is_usable = !literal.is_empty() && !pattern.ends_with(b"\\");
         is_usable.then(|| Self { text_index: texts.ensure_text(text), finder: Finder::new(literal).into_owned() })
     }
 }
 
 impl RequiredSubstrings {
-    /// Returns `None` unless `predicate` is not true, and raises no error before its pattern match, for every row that
-    /// contains none of the substrings.
+    /// Returns `None` unless `predicate` rejects every row that contains none of the substrings.
     pub fn from_predicate(predicate: &Scalar, environment: Environment<'_>, texts: &mut SearchedTexts) -> Option<Self> {
         if !classify_columns(predicate).reads_row {
             let is_false = environment.evaluate_predicate(predicate, &Bump::new()) == Ok(false);
             return is_false.then_some(Self(Vec::new()));
         }
-        if let Some((Function::IsTrueOrError, [operand])) = predicate.as_call() {
-            return Self::from_predicate(operand, environment, texts);
-        }
         let derive = |operand| Self::from_predicate(operand, environment, texts);
         match match_connective(predicate) {
-            Some((Function::And, operands)) => {
-                let first_fallible_index = operands.iter().position(Scalar::is_fallible).unwrap_or(operands.len());
-                // The later conjuncts are evaluated only for the rows that pass the earlier ones.
-                let candidates = operands.iter().take(first_fallible_index + 1).filter_map(derive);
-                candidates.max_by_key(Self::get_shortest_length)
-            }
+            Some((Function::And, operands)) => operands.iter().filter_map(derive).max_by_key(Self::get_shortest_length),
             Some((_, operands)) => {
                 let alternatives: Option<Vec<_>> = operands.iter().map(derive).collect();
                 Some(Self(alternatives?.into_iter().flat_map(|alternative| alternative.0).collect()))

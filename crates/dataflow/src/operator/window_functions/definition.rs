@@ -11,7 +11,7 @@ use livejoin_sql::plan::Ranking;
 use crate::operator::aggregate::AggregateDefinition;
 use crate::operator::sorted_rows::RowOrder;
 use crate::operator::top_k::WindowBounds;
-use crate::tuple::{Location, Scalar, Source};
+use crate::tuple::{Environment, Location, Source};
 
 pub(crate) struct WindowDefinition {
     pub partition: Vec<Location>,
@@ -64,6 +64,7 @@ pub(crate) enum RunningFunction {
 pub(super) enum RunningState {
     Accumulator(Accumulator),
     /// Each row of a partition has a state, and no limit counts its bytes, so equal states share the value.
+    /// An aggregate keeps its first error value.
     Value(Rc<Value>),
 }
 
@@ -132,9 +133,9 @@ impl WindowDefinition {
 impl RunningFunction {
     fn add_row(&self, previous: Option<&RunningState>, tuple: &[Source]) -> RunningState {
         match self {
-            Self::FirstValue(argument) => previous
-                .cloned()
-                .unwrap_or_else(|| RunningState::Value(Rc::new(Value::new(argument.read(tuple).decode())))),
+            Self::FirstValue(argument) => {
+                previous.cloned().unwrap_or_else(|| RunningState::Value(Rc::new(argument.read(tuple).into())))
+            }
             Self::Aggregate(aggregate) => {
                 let mut state = previous.cloned().unwrap_or_else(|| RunningState::new(aggregate));
                 state.add_row(aggregate, tuple);
@@ -152,13 +153,16 @@ impl RunningState {
     }
 
     pub fn add_row(&mut self, aggregate: &AggregateDefinition, tuple: &[Source]) {
-        let read_column = |scalar: &Option<Scalar>| match scalar {
-            Some(scalar) => scalar.as_column().expect("an operand is a column").read(tuple).decode(),
-            None => Datum::Boolean(true),
+        if matches!(self, Self::Value(value) if value.as_encoded().is_unreadable()) {
+            return;
+        }
+        let arena = Bump::new();
+        let value = match aggregate.evaluate_input(Environment { binding: &None, tuple }, &arena) {
+            Ok(None | Some(Datum::Null)) => return,
+            Ok(Some(value)) => value,
+            Err(error) => return *self = Self::Value(Rc::new(error.into())),
         };
-        let value = read_column(&aggregate.argument);
         match self {
-            _ if value.is_null() || !read_column(&aggregate.filter).is_true() => {}
             Self::Accumulator(accumulator) => accumulator.update(value, 1),
             Self::Value(extreme) => {
                 let replacing_order =
@@ -176,7 +180,7 @@ impl RunningState {
     pub fn compute_result<'a>(&'a self, arena: &'a Bump) -> Result<Datum<'a>, EvaluationError> {
         match self {
             Self::Accumulator(accumulator) => accumulator.finish(arena),
-            Self::Value(value) => Ok(value.as_datum()),
+            Self::Value(value) => value.as_encoded().try_decode(),
         }
     }
 }

@@ -115,6 +115,7 @@ impl Operator for WindowFunctions {
         Some(LimitedRows {
             order: &self.definition.order,
             rows: partition.map_or(&self.no_rows, Partition::get_rows),
+            sorted_count: usize::MAX,
             required_count: partition.map_or(limit, |it| it.count_required_rows(&self.definition, limit)),
         })
     }

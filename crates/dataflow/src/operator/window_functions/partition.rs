@@ -10,14 +10,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{Datum, append_datum};
+use livejoin_data::Datum;
 use livejoin_sql::plan::Ranking;
 
 use super::definition::{Function, Prefix, RunningState, WindowDefinition};
-use crate::ViewError;
 use crate::arrangement::SortPosition;
 use crate::collections::{Sequence, Slot};
 use crate::operator::aggregate::AggregateState;
+use crate::operator::errors::append_result;
 use crate::operator::sorted_rows::{RowOrder, SortedRow, SortedRows};
 use crate::operator::{Buffers, Context, INSERT, RETRACT};
 use crate::stored_row::StoredRow;
@@ -40,7 +40,6 @@ enum Output {
     #[default]
     Nothing,
     Results(StoredRow),
-    Error(Box<ViewError>),
 }
 
 #[derive(Clone, Default)]
@@ -151,10 +150,9 @@ impl Partition {
     fn record_change(&mut self, row: &SortedRow, weight: i64, window: &mut PartitionContext<'_, '_>) {
         let PartitionContext { definition, binding, context, .. } = window;
         for (aggregate, state) in definition.totals.iter().zip(&mut self.total_states) {
-            let stored_bytes = context.try_compute(*binding, &row.tuple, weight, |environment, buffers| {
-                Ok(aggregate.update_state(state, row.id, weight, environment, buffers)?)
-            });
-            context.count_bytes(*binding, stored_bytes.unwrap_or(0), weight);
+            let environment = context.bindings.get_environment(context.scope, *binding, &row.tuple);
+            let stored_bytes = aggregate.update_state(state, row.id, weight, environment, context.buffers);
+            context.count_bytes(*binding, stored_bytes, weight);
             self.are_totals_stale = true;
         }
         if self.is_new {
@@ -172,11 +170,10 @@ impl Partition {
         let Buffers { bytes, arena, .. } = &mut *window.context.buffers;
         bytes.clear();
         arena.reset();
-        let result = window.definition.totals.iter().zip(&self.total_states).try_for_each(|(aggregate, state)| {
-            append_datum(bytes, aggregate.compute_result(state, arena)?);
-            Ok(())
-        });
-        let totals = if self.rows.len() == 0 { Output::Nothing } else { Output::from_result(result, bytes) };
+        for (aggregate, state) in window.definition.totals.iter().zip(&self.total_states) {
+            append_result(bytes, aggregate.compute_result(state, arena));
+        }
+        let totals = if self.rows.len() == 0 { Output::Nothing } else { Output::Results(StoredRow::new(bytes, &[])) };
         if !totals.is_equal(&self.totals) {
             window.context.count_bytes(window.binding, self.totals.get_length(), RETRACT);
             window.context.count_bytes(window.binding, totals.get_length(), INSERT);
@@ -276,33 +273,32 @@ impl Partition {
         let Buffers { bytes, arena, .. } = &mut *window.context.buffers;
         bytes.clear();
         arena.reset();
-        let result = window.definition.functions.iter().try_for_each(|function| {
-            let value = match *function {
-                Function::Ranking(ranking) => Datum::Integer(prefix.get_ranking(ranking) as i64),
+        for function in &window.definition.functions {
+            let result = match *function {
+                Function::Ranking(ranking) => Ok(Datum::Integer(prefix.get_ranking(ranking) as i64)),
                 Function::Neighbor { argument, offset, default } => {
                     let neighbor = index.checked_add_signed(offset).and_then(|index| self.rows.get(index));
                     let value = neighbor.map(|row| argument.read(&row.tuple));
                     let value = value.or_else(|| Some(default?.read(&self.get_row(index).tuple)));
-                    value.map_or(Datum::Null, |value| value.decode())
+                    value.map_or(Ok(Datum::Null), |value| value.try_decode())
                 }
                 Function::Moving { ref aggregate, ref offsets } => {
                     let mut state = RunningState::new(aggregate);
                     let frame = index.saturating_add_signed(*offsets.start())
                         ..(index + 1).saturating_add_signed(*offsets.end());
                     self.rows.visit_range(frame, &mut |row| state.add_row(aggregate, &row.tuple));
-                    append_datum(bytes, state.compute_result(arena)?);
-                    return Ok(());
+                    append_result(bytes, state.compute_result(arena));
+                    continue;
                 }
                 Function::Running { index: number, includes_peers } => {
                     let last =
                         if includes_peers { self.get_state(peers_end - 1).prefix.as_ref() } else { Some(prefix) };
-                    last.expect("a limit keeps all peers or none").running_states[number].compute_result(arena)?
+                    last.expect("a limit keeps all peers or none").running_states[number].compute_result(arena)
                 }
             };
-            append_datum(bytes, value);
-            Ok(())
-        });
-        Output::from_result(result, bytes)
+            append_result(bytes, result);
+        }
+        Output::Results(StoredRow::new(bytes, &[]))
     }
 
     fn replace_output(&mut self, index: usize, output: Output, window: &mut PartitionContext<'_, '_>) {
@@ -361,14 +357,6 @@ fn are_peers(left: &SortedRow, right: &SortedRow, order: &RowOrder, buffers: &mu
 }
 
 impl Output {
-    /// `bytes` are the encoded results, unless computing them has failed.
-    fn from_result(result: Result<(), ViewError>, bytes: &[u8]) -> Self {
-        match result {
-            Ok(()) => Self::Results(StoredRow::new(bytes, &[])),
-            Err(error) => Self::Error(Box::new(error)),
-        }
-    }
-
     fn is_equal(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Nothing, Self::Nothing) => true,
@@ -376,7 +364,6 @@ impl Output {
                 left.get_address() == right.get_address()
                     || left.get_values().as_bytes() == right.get_values().as_bytes()
             }
-            (Self::Error(left), Self::Error(right)) => left == right,
             _ => false,
         }
     }
@@ -393,11 +380,9 @@ impl Output {
         Some(tuple)
     }
 
-    /// Counts the error of one row, or the bytes that only this row stores.
+    /// Counts the bytes that only this row stores.
     fn count(&self, weight: i64, window: &mut PartitionContext<'_, '_>) {
-        if let Self::Error(error) = self {
-            window.context.add_error(window.binding, ViewError::clone(error), weight);
-        } else if window.definition.totals.is_empty() {
+        if window.definition.totals.is_empty() {
             window.context.count_bytes(window.binding, self.get_length(), weight);
         }
     }

@@ -206,7 +206,7 @@ impl QueryFacts {
                     || TOTAL_FUNCTIONS.contains(&configured.get_name());
                 ValueFacts::from_nullability(common.is_not_null && is_total)
             }
-            Function::Collate(_) | Function::IsTrueOrError | Function::Any(_) | Function::All(_) | Function::NullIf => {
+            Function::Collate(_) | Function::IsError | Function::Any(_) | Function::All(_) | Function::NullIf => {
                 ValueFacts::default()
             }
         }

@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use super::{BLOCKED_READS_MAX, JoinedPages};
 use crate::arrangement::{PositionRange, RangeRead, SortPosition};
 use crate::collections::Slot;
+use crate::operator::Context;
 use crate::operator::scan::ScanInput;
-use crate::operator::{Context, INSERT};
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
 
@@ -86,7 +86,7 @@ impl Merge {
                     return ControlFlow::Break(());
                 }
                 if definition.index.key.has_key(row, &key, &mut context.buffers.bytes)
-                    && definition.filter_row(self.binding, row, INSERT, context).is_some()
+                    && definition.filter_row(self.binding, row, context).is_some()
                 {
                     self.add_match(position, row, left_slot);
                 }

@@ -125,14 +125,6 @@ impl JoinedPages {
         })
     }
 
-    /// Returns the bindings that have a left row with the key of `row`, each with whether its page has `position`.
-    pub fn list_bindings(&self, key_hash: KeyHash, position: &SortPosition) -> impl Iterator<Item = (Slot, bool)> {
-        self.iter_left_slots(key_hash).map(move |slot| {
-            let binding = self.left.get_header(slot).binding;
-            (binding, self.pages[&binding].contains_position(position))
-        })
-    }
-
     pub fn remove_binding(&mut self, binding: Slot, arrangement: &mut Arrangement) {
         while let Some(slot) = self.matches_by_binding.get_first(binding) {
             self.matches_by_binding.remove(binding, slot);
@@ -208,7 +200,7 @@ impl JoinedPages {
                 if !self.left_states[slot as usize].is_read || !self.pages[&binding].contains_position(&position) {
                     continue;
                 }
-                let mut is_selected = |row: &&StoredRow| definition.filter_row(binding, row, INSERT, context).is_some();
+                let mut is_selected = |row: &&StoredRow| definition.filter_row(binding, row, context).is_some();
                 let old = old.filter(&mut is_selected).map(|_| self.matches.find_slot(slot, id));
                 match (old, new.filter(is_selected)) {
                     (Some(right), Some(new)) => {

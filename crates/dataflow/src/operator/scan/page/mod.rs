@@ -68,9 +68,8 @@ impl Page {
         context: &Context<'_>,
     ) -> Self {
         let environment = context.bindings.get_environment(context.scope, binding, &[]);
-        let filter = definition.filter.as_ref();
-        let substrings =
-            filter.and_then(|filter| RequiredSubstrings::from_predicate(&filter.predicate, environment, texts));
+        let filter = definition.filter.as_ref().filter(|_| !definition.filters_unreadable_values);
+        let substrings = filter.and_then(|filter| RequiredSubstrings::from_predicate(filter, environment, texts));
         let bounds = definition.compute_bounds(binding, context);
         let boundary = Some(bounds.start.clone());
         Self {
@@ -116,11 +115,6 @@ impl Page {
     pub fn contains_position(&self, position: &SortPosition) -> bool {
         let end = self.boundary.as_ref().or(self.bounds.end.as_ref());
         self.bounds.start <= *position && end.is_none_or(|end| position < end)
-    }
-
-    /// Returns `None` if the page has room for another row.
-    pub fn find_last_emitted_position(&self, order: &RowOrder) -> Option<SortPosition> {
-        self.window.get_rows().get(self.window.get_range().end.checked_sub(1)?).map(|row| order.compute_position(row))
     }
 
     /// Returns the rows that count toward the limit on intermediate rows. The slack depends on the page's past, and does not.

@@ -6,11 +6,11 @@ use std::ops::ControlFlow;
 use super::{Page, add_slack};
 use crate::arrangement::{RangeRead, ReadOutcome, SortPosition};
 use crate::collections::Slot;
+use crate::operator::Context;
 use crate::operator::scan::ScanInput;
 use crate::operator::scan::definition::ScanDefinition;
 use crate::operator::scan::substrings::SearchedTexts;
 use crate::operator::sorted_rows::SortedRow;
-use crate::operator::{Context, INSERT};
 use crate::stored_row::StoredRow;
 use crate::tuple::{RowId, Tuple};
 
@@ -142,7 +142,7 @@ impl SharedRead<'_, '_> {
                 continue;
             }
             work += self.definition.estimate_work(reader.binding, row, context);
-            if let Some(tuple) = self.definition.filter_row(reader.binding, row, INSERT, context) {
+            if let Some(tuple) = self.definition.filter_row(reader.binding, row, context) {
                 visit(reader, tuple, context);
             }
         }
