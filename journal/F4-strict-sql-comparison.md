@@ -12,15 +12,17 @@ pattern of up to five characters, punctuated intervals, and times around the yea
 They showed three differences. `'1 day, 2:03:04'` and the year-month form `'1-2'` were refused, and are now read. A year of seven digits was a
 syntax error, and is now out of range. `LIKE` had none, and no result had wrong rows.
 
-**Limits.** An error in livejoin alone is still accepted in a plan that may evaluate unused rows, as `docs/sql.md` allows: 2 of 3,000 queries.
-Years above 200,000 remain beyond the stated limit.
+An error in livejoin alone was at first still accepted in a plan that could evaluate unused rows. Since [an error is a value](errors-as-values.md),
+it always fails the comparison.
+
+**Limits.** Years above 200,000 remain beyond the stated limit.
 
 **Tests.** `match_postgres_on_generated_queries` in `differential`; `match_every_short_like_pattern`,
 `match_intervals_with_punctuation_between_their_fields` and `match_times_up_to_the_last_supported_year` in `data`.
 
 **Cost.** A few seconds of tests.
 
-**Expected failure** for what remains: `report_an_error_that_only_livejoin_raises_for_a_row_beyond_the_limit`.
+`ignore_an_error_in_a_row_beyond_the_limit` was the expected failure.
 
 **A lead that showed no wrong value.** 8,000 intervals and 4,000 dates from random fields were compared with PostgreSQL 15. No text had a different
 value in the two. livejoin refuses some forms outside its manual, such as `20240229`, `1:02.5` and `P1Y1Y`, and accepts a few that PostgreSQL refuses, such as `P2d`.

@@ -7,7 +7,7 @@ team's row and read its value in the error.
 
 **Cause.** The fix of X1 ordered only top-level conjuncts. Nested `AND` and `OR` ran from left to right and stopped at an error.
 
-**Fix.** They raise an operand's error only if no other operand decides the result. In a condition, where only true matters, a
+**First fix.** They raise an operand's error only if no other operand decides the result. In a condition, where only true matters, a
 NULL operand can decide it too. The result is the same for every value that the failing operand could have had. A subquery that
 can fail is now also gated by the later operands that have no such subquery.
 
@@ -19,8 +19,8 @@ subquery that told whether it would fail. For those rows only, a copy of the lat
 ([N981](N981-failure-test-scans-the-inner-table.md)), and escaped the tenant's gate ([N982](N982-failure-test-skips-the-gate.md)). Both need no invalid
 cast, so they were worse than this bug, and the attempt was reverted. Evaluating a muted copy of each operand as the other's gate was rejected: two failing operands would hide each other.
 
-**Open.** A subquery that tests a claim or returns two rows still fails before a tenant condition whose own subquery can fail. A fix needs subqueries whose error is a value.
-The expected failure is `ignore_an_invalid_value_between_two_fallible_subqueries_with_claims`.
+**Fix.** A subquery's [error is a value](errors-as-values.md), so the gates and their order are gone.
+`ignore_an_invalid_value_between_two_fallible_subqueries_with_claims` was the expected failure.
 
 **Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` and `ignore_an_invalid_value_that_a_later_fallible_subquery_excludes` in `differential`.
 

@@ -13,3 +13,15 @@ is NULL there.
 compares with the installed server, and failed before with version 18.
 
 **Cost.** None.
+
+**Five further comparisons** in `crates/data` failed against 18.6. None was a wrong answer:
+
+| Difference | Outcome |
+| --- | --- |
+| The two results above | The tests did not set the version. They now read it from the server |
+| `extract(week FROM interval)` was an error | Implemented for version 18 |
+| Infinite intervals are errors | Documented. The comparison accepts only an error for them |
+| Another ICU version orders new characters differently | The test now checks that such a collation is refused |
+
+Against 15.20, `match_string_functions` found a wrong answer: `right(text, -2147483648)` is empty there, and the whole text in 18.6, which
+livejoin followed. It is now an error, since no value is right for both.

@@ -9,6 +9,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Routings derived from the queries](routing.md)
 - [The far side of a many-to-many join](fan-out.md)
 - [Operators and arrangements](operators.md)
+- [Errors as values](errors-as-values.md)
 - [Ordered indexes and pages](ordered-reads.md)
 - [Limits and aggregates beyond the first table](limit-pushdown.md)
 - [Window functions and recursive queries](windows-and-recursion.md)
@@ -115,7 +116,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | L12 | fixed | [a single server started without its last journal file](L12-missing-journal.md) |
 | L13 | fixed | [a server deleted the directory of another log](L13-foreign-directory.md) |
 | L14 | fixed | [`rewind --data-dir` rewinds another cluster](L14-environment-overrides-option.md) |
-| X1 | **partly fixed** | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
+| X1 | fixed | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
 | X2 | fixed | [a malformed guard annotation was ignored](X2-ignored-guard-annotation.md) |
 | X3 | fixed | [a guard that always had a row was accepted](X3-guard-with-constant-row.md) |
 | X4 | fixed | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
@@ -237,7 +238,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
 | F2 | fixed | [the recorder left a dead gateway sooner than the real client](F2-recorder-left-gateways-early.md) |
 | F3 | fixed | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
-| F4 | **partly fixed** | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
+| F4 | fixed | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
 | F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
 | F6 | fixed | [no regular run had whole resets or an unsynced restored disk](F6-whole-resets-and-unsynced-disks.md) |
 | S12 | **partly fixed** | [a cold start with 200 tables of 10,000 partitions](S12-many-inputs.md) |
@@ -278,7 +279,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N73 | fixed | [a blocked primary keeps its lease while clients retry](N73-blocked-primary-keeps-lease.md) |
 | N74 | fixed | [stalled uploads delay complete requests above 256 KiB](N74-stalled-uploads-delay-long-bodies.md) |
 | N75 | fixed | [the backoff of a blocked primary delays a healthy standby](N75-backoff-delays-takeover.md) |
-| N80 | **partly fixed** | [a cast below `OR` or `NOT` quoted another tenant's value](N80-nested-condition-error.md) |
+| N80 | fixed | [a cast below `OR` or `NOT` quoted another tenant's value](N80-nested-condition-error.md) |
 | N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
 | N82 | fixed | [a join on an `IN` list lost its index](N82-in-list-join-index.md) |
 | N83 | fixed | [an argument of any type made a parameter text](N83-polymorphic-argument-type.md) |
@@ -646,6 +647,4 @@ Seen once or suspected, and not examined since:
 - On `76a3214`, an engine answered nothing for 20 s after a pause of 2 s.
 - A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
-- Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
-  gives an error for infinite intervals.
 - In one random history on a heavily overloaded machine, a healthy gateway closed two connections with 1008. The error was not kept, and a second run of that seed did not repeat it.

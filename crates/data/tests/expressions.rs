@@ -83,7 +83,7 @@ fn name_the_cause_of_type_errors() {
 fn skip_operands_that_cannot_affect_the_result() {
     let quotient = resolve_operator("/", vec![create_number("1"), create_column("int4")]).unwrap();
     let is_zero = resolve_operator("=", vec![create_column("int4"), create_number("0")]).unwrap();
-    let evaluate = |expression: Scalar| expression.evaluate(&|_| 0.into(), &Bump::new()).map(Value::new);
+    let evaluate = |expression: Scalar| expression.evaluate(&|_| Datum::Integer(0), &Bump::new()).map(Value::new);
     assert_eq!(evaluate(quotient.clone()), Err(EvaluationError::DivisionByZero));
     assert_eq!(
         evaluate(Expr::new_or(vec![is_zero.clone(), Expr::new_is_null(quotient.clone())])),
