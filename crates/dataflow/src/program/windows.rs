@@ -64,11 +64,11 @@ impl<'a> Compiler<'a> {
                 return definition.totals.push(self.compile_aggregate(aggregate, call.output, input));
             }
             WindowFunction::Aggregate(aggregate, Frame::Moving { first, last }) => Function::Moving {
-                aggregate: self.compile_aggregate(aggregate, call.output, input),
+                aggregate: Box::new(self.compile_aggregate(aggregate, call.output, input)),
                 offsets: *first..=*last,
             },
             WindowFunction::Aggregate(aggregate, frame) => add_running(
-                RunningFunction::Aggregate(self.compile_aggregate(aggregate, call.output, input)),
+                RunningFunction::Aggregate(Box::new(self.compile_aggregate(aggregate, call.output, input))),
                 *frame == Frame::LastPeer,
             ),
         };

@@ -43,7 +43,7 @@ pub(crate) enum Function {
     },
     /// An aggregate as in [`RunningFunction::Aggregate`], over the rows at `offsets` from the current one.
     Moving {
-        aggregate: AggregateDefinition,
+        aggregate: Box<AggregateDefinition>,
         offsets: RangeInclusive<isize>,
     },
     /// The result of `running_functions[index]` at the current row, or at its last peer.
@@ -57,7 +57,7 @@ pub(crate) enum Function {
 pub(crate) enum RunningFunction {
     FirstValue(Location),
     /// Its argument and its filter are columns. It is `min` or `max`, or has an accumulator.
-    Aggregate(AggregateDefinition),
+    Aggregate(Box<AggregateDefinition>),
 }
 
 #[derive(Clone, PartialEq)]
