@@ -36,3 +36,5 @@ The cause of staleness still travels one way, as `WriterStatus`. It never makes 
 ## The check
 
 The simulation compares every result without `stale`, and the rows at every `current`, with the commit times of its own model of the log.
+Its first version counted a commit from when a log server had applied it, and failed on one seed: a one-way partition kept that from the simulated primary for 0.2 s. No client had an
+acknowledgement meanwhile, so the check now counts from that.

@@ -136,7 +136,7 @@ impl Writers {
 
     fn handle_response(
         &mut self,
-        history: &History,
+        history: &mut History,
         request_id: u64,
         response: Response,
         is_lost: bool,
@@ -146,6 +146,9 @@ impl Writers {
             (Some(attempt), Err(ApiError::Unavailable(_))) => self.retry_transaction(&attempt, now),
             (Some(attempt), Ok(Reply::Transactions(outcomes))) => {
                 check_outcome(history, &attempt, &outcomes[0]);
+                if let Ok(version) = outcomes[0] {
+                    history.observe_acknowledgement(version, now);
+                }
                 self.first_sent_times.remove(&attempt.transaction_id);
                 *if outcomes[0].is_ok() { &mut self.acknowledged_count } else { &mut self.rejected_count } += 1;
                 if is_lost {

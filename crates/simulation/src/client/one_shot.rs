@@ -71,6 +71,9 @@ fn check_answer(rules: &Rules<'_>, query: &PendingQuery, mut answer: Value) {
     let mut rows: Vec<ResultRow> = from_value(answer["rows"].take()).expect("an answer has rows");
     query.view.sort_unordered_rows(&mut rows);
     rules.check_answer(query.view, version, query.minimum_version, &rows);
+    if answer.get("stale").is_none() {
+        rules.check_current_version(version, rules.now - TICK_INTERVAL);
+    }
 }
 
 fn check_error(rules: &Rules<'_>, view: View, minimum_version: Version, error: &ClientError) {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::ResetReason;
 
@@ -59,6 +60,33 @@ impl Rules<'_> {
             }
         }
         panic!("{message}");
+    }
+
+    /// Returns the lowest version that may count as current at `time`.
+    fn find_required_version(&self, time: Duration) -> Version {
+        self.history.find_upstream_version(time.saturating_sub(STALENESS_THRESHOLD))
+    }
+
+    /// Checks the `version` of a message without `stale` that a gateway wrote at `time` or later.
+    pub fn check_current_version(&self, version: Version, time: Duration) {
+        let required_version = self.find_required_version(time);
+        assert!(version >= required_version, "false current: {version} lacks {required_version} at {time:?}");
+    }
+
+    /// Checks the `rows` that a client held when a gateway wrote `current`, at `time` or later.
+    pub fn check_current_rows(&self, view: View, rows: &[ResultRow], time: Duration) {
+        let required_version = self.find_required_version(time);
+        let mut current_records = self
+            .history
+            .chain
+            .iter()
+            .rev()
+            .take_while(|&&id| self.history.records[id].point.version >= required_version);
+        let is_result = |&id: &RecordId| self.find_result_error(view, id, rows).is_none();
+        assert!(
+            self.history.has_lost_records || current_records.any(is_result),
+            "false current: the rows of {view:?} are over {STALENESS_THRESHOLD:?} old at {time:?}"
+        );
     }
 
     /// Checks `rows` and the reset of `transition` against one record that ends at its new version, and returns that record.
@@ -290,6 +318,7 @@ mod tests {
     /// Answers a query for at least [1, 2] at [2, 3], which names a lost record and a new one.
     fn check_ambiguous_answer(fork_positions: [u64; 2]) {
         let mut history = History::default();
+        history.is_postgres = true;
         commit_record(&mut history, (1, 2), Variant::default());
         let record_count = history.chain.len();
         history.has_lost_records = true;

@@ -45,6 +45,8 @@ struct Connection {
     /// The versions of the unanswered `sync` messages.
     syncs: BTreeSet<Version>,
     stale_cause: Option<StaleCause>,
+    /// Every unread message was written at this time or later.
+    read_at: Duration,
 }
 
 pub struct Tab {
@@ -161,6 +163,7 @@ impl Tab {
             cluster.network.add_to_trace(&message);
             self.handle_message(rules, &message);
         }
+        self.connection.iter_mut().for_each(|connection| connection.read_at = rules.now);
         match termination {
             Some(Termination::Reconnect(_)) => return self.disconnect(cluster),
             Some(termination) => panic!("unjustified error: the gateway ended a connection with {termination:?}"),
@@ -207,6 +210,7 @@ impl Tab {
             version: None,
             syncs: BTreeSet::new(),
             stale_cause: None,
+            read_at: cluster.network.now,
         });
         self.statistics.connection_count += 1;
         let reset_differences = (self.user_id as u64 + self.statistics.connection_count).is_multiple_of(2);
@@ -274,7 +278,12 @@ impl Tab {
                 assert_ne!(old_cause, connection.stale_cause, "duplicate: the cause of `stale` has not changed");
                 self.statistics.stale_count += 1;
             }
-            ServerMessage::Current => assert!(connection.stale_cause.take().is_some(), "duplicate: `current`"),
+            ServerMessage::Current => {
+                assert!(connection.stale_cause.take().is_some(), "duplicate: `current`");
+                for subscription in self.subscriptions.values().filter(|subscription| subscription.is_active) {
+                    rules.check_current_rows(subscription.view, &subscription.list_rows(), connection.read_at);
+                }
+            }
             ServerMessage::Suspended { id, .. } => {
                 self.subscriptions.entry(id).and_modify(|subscription| subscription.is_active = false);
                 self.statistics.suspension_count += 1;
@@ -285,7 +294,11 @@ impl Tab {
 
     /// Moves every active subscription to `version`, and checks it there.
     fn apply_results(&mut self, rules: &Rules<'_>, version: Version, results: &[SubscriptionResult], is_first: bool) {
-        self.connection.as_mut().expect("a message comes from a connection").version = Some(version);
+        let connection = self.connection.as_mut().expect("a message comes from a connection");
+        connection.version = Some(version);
+        if connection.stale_cause.is_none() {
+            rules.check_current_version(version, connection.read_at);
+        }
         let mut results_by_id = BTreeMap::new();
         for result in results.iter().filter(|result| !self.unsubscribed_ids.contains(&result.id)) {
             assert!(results_by_id.insert(result.id, result).is_none(), "duplicate: two results for id {}", result.id);

@@ -73,6 +73,8 @@ pub struct History {
     /// Whether the log was ever restored from a backup. See `check_version_is_new`.
     pub has_lost_records: bool,
     pub is_postgres: bool,
+    /// When the simulated primary acknowledged each version that was above all earlier ones.
+    acknowledgements: Vec<(Duration, Version)>,
     /// By the hash of a proposed record. A record without an entry shows the same state as its predecessor.
     pub upstream_states: BTreeMap<u64, UpstreamState>,
     /// The transaction at each position of the parts of `receipts`, by checksum.
@@ -112,6 +114,7 @@ impl Default for History {
             chain: vec![0],
             has_lost_records: false,
             is_postgres: false,
+            acknowledgements: Vec::new(),
             upstream_states: BTreeMap::new(),
             receipts: BTreeMap::new(),
             ticks: BTreeMap::new(),
@@ -199,7 +202,31 @@ impl History {
     pub fn restore_chain(&mut self, chain: Vec<RecordId>) {
         self.applied_times.truncate(chain.len());
         self.chain = chain;
+        let head_version = self.get_head().point.version;
+        self.acknowledgements.retain(|(_, version)| *version <= head_version);
         self.has_lost_records = true;
+    }
+
+    pub fn observe_acknowledgement(&mut self, version: Version, now: Duration) {
+        if self.acknowledgements.last().is_none_or(|(_, newest)| *newest < version) {
+            self.acknowledgements.push((now, version));
+        }
+    }
+
+    /// Returns a version that the upstream had before `time`. A commit of the simulated primary counts from its acknowledgement,
+    /// which a partition can delay. One of PostgreSQL precedes its record.
+    pub fn find_upstream_version(&self, time: Duration) -> Version {
+        let version = if self.is_postgres {
+            self.list_record_ancestors(self.get_head_id())
+                .find(|record| record.committed_at < time)
+                .map(|record| record.point.version)
+        } else {
+            self.acknowledgements
+                .iter()
+                .rfind(|(acknowledged_at, _)| *acknowledged_at < time)
+                .map(|(_, version)| *version)
+        };
+        version.unwrap_or(Version::INITIAL)
     }
 
     pub fn observe_applied_index(&mut self, record_index: usize, now: Duration) {
