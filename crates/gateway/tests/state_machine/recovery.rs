@@ -208,6 +208,7 @@ fn announce_a_gap_and_move_a_connection_out_of_it() {
     });
     cluster.run_for_ms(500);
     expect![[r#"
+        {"type":"deployed"}
         {"type":"gaps","gaps":[{"timeline":1,"start_position":11,"end_position":1000}]}
         {"type":"update","version":[1,1000],"results":[]}
     "#]]
