@@ -5,22 +5,12 @@ commit, or gave a version without a write that was made on the new primary.
 
 **Cause.** The source added its timeline to any LSN, although the new primary uses the lost LSNs again.
 
-**Fix.** The request takes `server_start`, which names the server's run, and the checkpoint remembers how much of each earlier run survives
-(`source/history.rs`). Without it, a new connection must show that the source follows the primary, and an LSN that either server may have
-returned gets a discarded version. The answer waits until the log has the LSN, which also covers a commit that `synchronous_commit = off` and a
-crash lose after the request.
+**Failed attempt.** The request took the server's start time, and the checkpoint remembered how much of each run survived. A request without it stayed ambiguous.
+So did one after the crash of a backend, which keeps the start time and loses the WAL that `synchronous_commit = off` has left in shared memory.
 
-A bare LSN cannot be exact: one that the log never had from the former primary, and that the new one has passed, is the same request for a lost
-and for a durable commit. PostgreSQL's timeline was rejected as the identifier, since a restored disk keeps it.
+**Fix.** `?lsn=` is refused. A transaction names itself by a mutation id, and [only a decoded id is confirmed](commit-identity.md).
 
-**Tests.** `confirm_neither_a_lost_commit_nor_one_of_a_server_that_is_not_followed`. The test of a restore beyond the retention sent an ambiguous
-LSN, and now sends `server_start`.
+**Tests.** `confirm_no_lost_commit_after_the_new_primary_has_passed_its_lsn`, `fork_after_a_failover_that_keeps_the_slot_and_loses_an_undelivered_commit` and
+`confirm_only_the_ids_of_committed_transactions`.
 
-**Cost.** Requests without `server_start` share up to 20 new connections per second, and can get `rewound` for a durable commit after a failover.
-
-**The crash of a backend** keeps the server's start time, and loses the WAL that `synchronous_commit = off` has left in shared memory. The request
-for such an insert LSN equals that for a later, durable commit at the same LSN, so no answer is right for both. Refusing the next `wal_buffers` of
-LSNs was rejected: it reports durable commits as lost, also for applications that flush every commit. `SET LOCAL synchronous_commit = local` is exact.
-
-**Expected failures** for what remains: `report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound` and
-`report_an_unflushed_lsn_from_before_the_crash_of_a_backend_as_rewound`.
+**Cost.** An upgrade step for backends that read their own writes.

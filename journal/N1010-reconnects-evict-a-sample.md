@@ -7,6 +7,6 @@
 
 **Cause.** Each session adds a sample, and `History::insert_sample` evicts the oldest further one of an interval. Without a run's first sample, the scan of the WAL ends at the restart.
 
-**Open.** No fix was tried. It could prefer to evict a sample whose run equals its predecessor's.
+**Fix.** Past anchors are [thinned by age alone](commit-identity.md), and a version that none of them proves is `outcome_unknown`.
 
-**Test.** The expected failure `keep_the_first_sample_of_a_run_after_many_sessions` in `crates/postgres`.
+**Tests.** `keep_an_anchor_close_below_every_recent_position` in `crates/postgres`, and those of [N400](N400-surviving-commit-is-rewound.md).

@@ -7,6 +7,6 @@ The upgrade from `76a3214` reloaded without any restart, and earlier versions go
 
 **Cause.** `needs_check_above_anchor` takes the anchor's time for a local one.
 
-**Open.** No fix was tried. The fix of N952 stays, since that bug confirmed a lost commit.
+**Fix.** That check is [deleted](commit-identity.md), since no commit above the anchor can be confirmed. A session that replays its anchor reads no WAL.
 
-**Test.** The expected failure `check_no_wal_above_an_anchor_with_an_old_origin_time` in `crates/postgres`.
+**Test.** `continue_after_a_restart_without_physical_replication`.

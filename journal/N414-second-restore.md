@@ -9,13 +9,12 @@ An older disk was restored, and then a newer one of the original server. A commi
 can also be from the log's own history, and 6 of 200 simulation seeds reported surviving versions as `rewound`. Moving the fork to the same limit still failed
 there, probably because no fork goes below the last snapshot.
 
-**Fix.** A slot proves nothing above the lowest earlier loss, as in the first attempt. The source now also [reads the WAL](N95-failover-after-restore.md)
-before a reload on a run that it has not followed, which tells the two histories apart, and took the higher result until [N660](N660-recreated-slot.md). The simulated server got runs and
-this proof too. A review of the same mistake found that a reload which was requested or started on one run kept its result on the next. It is now compared again.
+The next fix read the WAL, and told servers apart by their start times. A restored memory image that also restarted was then taken for the run that the log had followed.
+
+**Fix.** Neither a slot nor the WAL after a commit proves anything. A version survives only through [a commit record that the server has](commit-identity.md).
 
 **Tests.** `report_a_commit_between_two_restores_as_rewound`, its variant without physical replication, and
 `confirm_a_commit_between_two_restores_if_the_second_disk_has_it`. An earlier test missed the bug on PostgreSQL 15, whose shutdown does not save the slot's position.
+No test restores a memory image.
 
-**Cost and limits.** Such a reload first opens one connection per compared commit, at most 65, and reads up to 1 GiB of WAL. Without that WAL, a
-restore reports every earlier commit as `rewound`: see [N400](N400-surviving-commit-is-rewound.md). A restored memory image leaves no record in the WAL. It is
-recognized by its start time, which fails if the server also restarts before the source has connected.
+**Cost.** Such a reload first opens one connection per compared commit, at most 129.

@@ -6,9 +6,8 @@
 
 **Cause.** The fix of [N705](N705-return-to-the-original-primary.md) samples the last common commit only before a reload, and this move had none.
 
-**Fix.** The anchor is also sampled when the log continues with another run.
+**Failed attempt.** Sampling the anchor at each change of the run left the commits of unpublished tables above it.
 
-**Test.** `prove_the_last_anchor_of_a_run_after_a_return_from_its_copy` in `crates/postgres`.
+**Fix.** The sampling by runs is [deleted](commit-identity.md). A commit with a mutation id is an anchor whatever its tables, and an unproven version is `outcome_unknown`.
 
-**Open.** An LSN above that anchor is still `rewound`, such as that of a commit to an unpublished table. The log has seen no commit there by which to exclude
-a restored memory image. `prove_the_wal_above_the_anchor_after_a_return_from_a_copy` is expected to fail.
+**Tests.** `confirm_a_common_commit_after_a_return_to_the_original_primary`, and those of [N400](N400-surviving-commit-is-rewound.md).

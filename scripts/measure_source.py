@@ -118,7 +118,7 @@ class Cluster:
 
     def wait_for_position(self, position: int) -> None:
         """Waits until the first source has committed `position`."""
-        path = f"/v1/status?lsn={position >> 32:X}/{position & 0xFFFFFFFF:X}"
+        path = "/v1/status"
         wait_until(lambda: json.loads(self.send_request(0, path) or "{}").get("version", [0, 0])[1] >= position, 0.0005)
 
     def read_cpu_s(self, index: int) -> float:

@@ -142,7 +142,8 @@ export class LiveClient {
 
   /**
    * Resolves once all results, suspended ones too, include the commit of `version`, and keeps waiting across reconnects.
-   * Rejects with the code `rewound` if a rewind discarded that commit.
+   * Rejects with the code `rewound` if a rewind discarded that commit, and with `outcome_unknown` if nothing proves
+   * whether the database still has it.
    */
   async waitForVersion(version: Version, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     if (!isVersion(version))
@@ -276,12 +277,12 @@ export class LiveClient {
     } else if (message.type === "suspended") {
       this.#store.suspendSubscription(message.id, { cause: message.cause, message: message.message });
     } else if (message.type === "gaps") {
-      this.#waiters.handleGaps(message.gaps);
+      this.#waiters.handleGaps(message.gaps, message.outcome_unknown ? "outcome_unknown" : "rewound");
     } else if (message.type === "deployed") {
       this.#store.handleDeploy();
-    } else if (message.type === "rewound") {
+    } else if (message.type === "rewound" || message.type === "outcome_unknown") {
       this.#store.handleRewound(message.version);
-      this.#waiters.handleRewound(message.version);
+      this.#waiters.handleRefusal(message.version, message.type);
     } else if (message.type === "error" && message.id !== undefined) {
       const error = new LiveError(message.code, message.message);
       this.#store.applyError(message.id, error, this.#requestQueue.areLimitsConfirmed);

@@ -181,7 +181,13 @@ export class Connection {
       const token = attempt.refreshedToken ?? initialToken;
       attempt.token = token;
       liveness.handleResponse();
-      this.sendMessage({ type: "hello", token, reset_differences: true, suspension: this.#options.suspension });
+      this.sendMessage({
+        type: "hello",
+        token,
+        reset_differences: true,
+        suspension: this.#options.suspension,
+        outcome_unknown: true,
+      });
       this.#updateHeartbeats(attempt);
       this.#handlers.handleOpen();
     });

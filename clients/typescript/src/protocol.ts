@@ -41,8 +41,8 @@ export interface LogVersion {
 export type ServerMessage =
   | ResultsMessage
   | ({ type: "description"; log_tag: number } & GatewayLimits)
-  | { type: "rewound"; version: Version }
-  | { type: "gaps"; gaps: PositionGap[] }
+  | { type: "rewound" | "outcome_unknown"; version: Version }
+  | { type: "gaps"; gaps: PositionGap[]; outcome_unknown?: boolean }
   | ({ type: "stale" } & Staleness)
   | { type: "current" }
   | { type: "deployed" }
@@ -66,7 +66,7 @@ export interface PositionGap {
 }
 
 export type ClientMessage =
-  | { type: "hello"; token: string; reset_differences: boolean; suspension: boolean }
+  | { type: "hello"; token: string; reset_differences: boolean; suspension: boolean; outcome_unknown: boolean }
   | { type: "heartbeat"; interval_ms: number }
   | { type: "describe"; previous?: LogVersion }
   | { type: "refresh"; token: string }

@@ -7,6 +7,8 @@
  * is certainly discarded: one far beyond the end of the old timeline. If its `rewound` arrives first, the commit is in
  * the history of the timeline that the connection had when the probe was sent.
  *
+ * `outcome_unknown` takes the place of `rewound` where a loss is not proven, also for a barrier.
+ *
  * A version in a gap is from a history that the log has lost. The gateway announces each gap before any version above it.
  *
  * Any number of waiters share one `sync` and one probe at a time.
@@ -15,6 +17,9 @@
 import { LiveError } from "./error.js";
 import { type ClientMessage, type PositionGap, compareVersions } from "./protocol.js";
 import type { Version } from "./types.js";
+
+/** Why the gateway does not confirm a version. */
+type RefusalCode = "rewound" | "outcome_unknown";
 
 interface Waiter {
   readonly version: Version;
@@ -35,13 +40,14 @@ export class VersionWaiters {
   #probe: Probe | undefined;
   /** The gaps that the current connection has announced. */
   #gaps: readonly PositionGap[] = [];
+  #gapCode: RefusalCode = "rewound";
   /** Each barrier is unique, so that its answer cannot be taken for that of a later one. */
   #nextBarrierPosition = Number.MAX_SAFE_INTEGER;
 
   addWaiter(version: Version, signal: AbortSignal | undefined): Promise<void> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
-      if (this.#isInGap(version)) throw createRewoundError(version);
+      if (this.#isInGap(version)) throw createRefusalError(version, this.#gapCode);
       const handleAbort = () => waiter.settle(signal?.reason as Error);
       const waiter: Waiter = {
         version,
@@ -83,23 +89,25 @@ export class VersionWaiters {
     return versions.map((version) => ({ type: "sync", version }));
   }
 
-  handleGaps(gaps: readonly PositionGap[]): void {
+  handleGaps(gaps: readonly PositionGap[], code: RefusalCode): void {
+    this.#gapCode = code;
     this.#gaps = gaps;
     if (this.#probe && this.#isInGap(this.#probe.version)) this.#probe = undefined;
     if (this.#requestedVersion && this.#isInGap(this.#requestedVersion)) this.#requestedVersion = undefined;
-    for (const { version, settle } of this.#waiters) if (this.#isInGap(version)) settle(createRewoundError(version));
+    for (const { version, settle } of this.#waiters)
+      if (this.#isInGap(version)) settle(createRefusalError(version, code));
   }
 
   /** A rewind keeps a prefix of each timeline, so one answer decides the versions on one side of it. */
-  handleRewound(rewoundVersion: Version): void {
-    if (this.#isInGap(rewoundVersion)) return;
-    const isDiscarded = (version: Version) => precedesOnTimeline(rewoundVersion, version);
+  handleRefusal(refusedVersion: Version, code: RefusalCode): void {
+    if (this.#isInGap(refusedVersion)) return;
+    const isDiscarded = (version: Version) => precedesOnTimeline(refusedVersion, version);
     const probe = this.#probe;
-    const keptVersion = probe && compareVersions(probe.barrier, rewoundVersion) === 0 ? probe.version : undefined;
+    const keptVersion = probe && compareVersions(probe.barrier, refusedVersion) === 0 ? probe.version : undefined;
     if (probe && (keptVersion || isDiscarded(probe.version))) this.#probe = undefined;
     if (this.#requestedVersion && isDiscarded(this.#requestedVersion)) this.#requestedVersion = undefined;
     for (const { version, settle } of this.#waiters) {
-      if (isDiscarded(version)) settle(createRewoundError(version));
+      if (isDiscarded(version)) settle(createRefusalError(version, code));
       else if (keptVersion && precedesOnTimeline(version, keptVersion)) settle();
     }
   }
@@ -138,8 +146,9 @@ export class VersionWaiters {
   }
 }
 
-function createRewoundError(version: Version): LiveError {
-  return new LiveError("rewound", `a rewind discarded version [${version.join(", ")}]`);
+function createRefusalError(version: Version, code: RefusalCode): LiveError {
+  const cause = code === "rewound" ? "a rewind discarded" : "nothing proves whether the database still has";
+  return new LiveError(code, `${cause} version [${version.join(", ")}]`);
 }
 
 function hasReached(currentVersion: Version | undefined, version: Version): boolean {

@@ -95,3 +95,22 @@ test("a version in a gap is rejected, and the versions around the gap are confir
   await socket.takeMessages();
   expect(await Promise.all(outcomes)).toEqual(["rewound", "resolved", "rewound", "resolved"]);
 });
+
+test.each(["rewound", "outcome_unknown"] as const)("a barrier that is %s confirms no unproven commit", async (type) => {
+  const { client, socket } = await createLiveClient();
+  socket.emitUpdate([2, 30]);
+  const outcomes = [11, 12].map((position) => waitForOutcome(client, [1, position]));
+  for (let versions; (versions = await takeSyncVersions(socket)).length > 0;) {
+    for (const version of versions)
+      if (version[1] > 11) socket.emitMessage({ type: version[1] === 12 ? "outcome_unknown" : type, version });
+  }
+  expect(await Promise.all(outcomes)).toEqual(["resolved", "outcome_unknown"]);
+});
+
+test("a version in a gap of a copy of PostgreSQL has an unknown outcome", async () => {
+  const { client, socket } = await createLiveClient();
+  const outcome = waitForOutcome(client, [1, 11]);
+  const gaps = [{ timeline: 1, start_position: 11, end_position: 1000 }];
+  socket.emitMessage({ type: "gaps", gaps, outcome_unknown: true });
+  expect([await outcome, await waitForOutcome(client, [1, 12])]).toEqual(["outcome_unknown", "outcome_unknown"]);
+});

@@ -47,6 +47,8 @@ pub struct Schema {
     /// fork is higher if the log could not go back that far.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub upstream_forks: BTreeMap<u32, u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proven_loss: Option<ProvenLoss>,
     /// By the name of a query that would otherwise compile: why its result could differ from the upstream database's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub query_refusals: BTreeMap<String, String>,
@@ -110,6 +112,13 @@ pub struct Column {
     pub foreign_type: Option<ForeignType>,
 }
 
+/// The versions that PostgreSQL provably lacks: those of `timeline` above `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenLoss {
+    pub timeline: u32,
+    pub position: u64,
+}
+
 impl Default for Schema {
     fn default() -> Self {
         Self {
@@ -125,6 +134,7 @@ impl Default for Schema {
             names: None,
             complete_position: 0,
             upstream_forks: BTreeMap::new(),
+            proven_loss: None,
             query_refusals: BTreeMap::new(),
         }
     }

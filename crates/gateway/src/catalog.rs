@@ -75,6 +75,18 @@ impl Catalog {
         &self.application.writer_state.position_gaps
     }
 
+    pub fn is_from_postgres(&self) -> bool {
+        self.application.is_from_postgres()
+    }
+
+    /// Returns whether the upstream database lacks `version`, given that the log does not confirm it. The log is the
+    /// simulated primary's database, but only a copy of PostgreSQL.
+    pub fn is_loss_proven(&self, version: Version) -> bool {
+        let loss = self.application.get_schema().proven_loss;
+        !self.is_from_postgres()
+            || loss.is_some_and(|loss| version.timeline == loss.timeline && version.position > loss.position)
+    }
+
     pub fn is_lost_upstream(&self, version: Version) -> bool {
         self.application.get_schema().is_lost_upstream(version.timeline, version.position)
     }

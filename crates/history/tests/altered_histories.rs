@@ -357,9 +357,11 @@ fn detect_guard_errors() {
 fn detect_stale_reads_and_unanswered_syncs() {
     check_replacement(Guarantee::ReadYourWrites, "query", "", json!({"version": [1, 1], "rows": [[1, 0], [2, 0]]}));
     check_alteration(Guarantee::ReadYourWrites, |history| history.add_sent_message(35.0, json!({"version": [2, 3]})));
-    check_alteration(Guarantee::ReadYourWrites, |history| {
-        history.add_received_message("", 16.0, json!({"type": "rewound", "version": [1, 2]}));
-    });
+    for message_type in ["rewound", "outcome_unknown"] {
+        check_alteration(Guarantee::ReadYourWrites, |history| {
+            history.add_received_message("", 16.0, json!({"type": message_type, "version": [1, 2]}));
+        });
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use livejoin_writer::MutationId;
 use pg_walstream::{
     ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData, format_lsn,
     parse_keepalive_message,
@@ -25,6 +26,10 @@ pub(crate) const PROTOCOL_VERSION: u32 = 2;
 pub(crate) const KEEPALIVE_TAG: u8 = b'k';
 /// A tag, two LSNs and a time precede each `pgoutput` message.
 pub(crate) const DATA_HEADER_BYTES: usize = 25;
+
+const MUTATION_PREFIX: &str = "livejoin.mutation";
+/// The further ids of a transaction are ignored, so their outcome is unknown.
+const TRANSACTION_MUTATION_COUNT_MAX: usize = 1000;
 
 /// Identifies one commit record in one history of a database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +78,7 @@ pub(crate) enum Event {
     Commit {
         commit: Commit,
         kind: CommitKind,
+        mutation_ids: Vec<MutationId>,
     },
     /// Every commit that ends at or below this LSN has been reported. It may be lower than an earlier one.
     Progress(u64),
@@ -108,6 +114,8 @@ pub(crate) struct Decoder {
     oldest_writer_xids: BTreeMap<u32, u32>,
     /// The open transactions that have a replication origin.
     replicated_xids: BTreeSet<u32>,
+    /// By open transaction.
+    mutation_ids: BTreeMap<u32, Vec<MutationId>>,
     /// From the header of the newest message.
     send_time_us: i64,
 }
@@ -121,6 +129,7 @@ impl Decoder {
             current_xid: None,
             oldest_writer_xids: BTreeMap::new(),
             replicated_xids: BTreeSet::new(),
+            mutation_ids: BTreeMap::new(),
             send_time_us: 0,
         }
     }
@@ -173,6 +182,9 @@ impl Decoder {
         match message {
             Message::Begin { xid, .. } | Message::StreamStart { xid, .. } => self.current_xid = Some(xid),
             Message::Origin { .. } => self.replicated_xids.extend(self.current_xid),
+            Message::Message { flags, prefix, content, .. } if prefix == MUTATION_PREFIX => {
+                self.add_mutation_id(flags != 0, &content);
+            }
             Message::StreamStop => self.current_xid = None,
             Message::Commit { commit_lsn: start_lsn, end_lsn, timestamp: time_us, .. } => {
                 let transaction_id = self.get_current_xid()?;
@@ -190,6 +202,7 @@ impl Decoder {
                 }
                 if xid == subtransaction_xid {
                     self.replicated_xids.remove(&xid);
+                    self.mutation_ids.remove(&xid);
                 }
                 return Ok(Some(Event::Abort(TransactionId { xid, subtransaction_xid })));
             }
@@ -199,6 +212,19 @@ impl Decoder {
             _ => {}
         }
         Ok(None)
+    }
+
+    fn add_mutation_id(&mut self, is_transactional: bool, content: &[u8]) {
+        let (Some(xid), Some(id), true) = (self.current_xid, MutationId::new(content), is_transactional) else {
+            let bytes_max = MutationId::BYTES_MAX;
+            return tracing::warn!(
+                "ignoring a mutation id that is not transactional or does not have 1 to {bytes_max} bytes"
+            );
+        };
+        let ids = self.mutation_ids.entry(xid).or_default();
+        if ids.len() < TRANSACTION_MUTATION_COUNT_MAX {
+            ids.push(id);
+        }
     }
 
     fn handle_keepalive(&self, lsn: u64) -> Result<Option<Event>> {
@@ -211,6 +237,7 @@ impl Decoder {
     }
 
     fn handle_commit(&mut self, commit: Commit, is_streamed: bool) -> Result<Option<Event>> {
+        let mutation_ids = self.mutation_ids.remove(&commit.transaction_id).unwrap_or_default();
         let has_rows = self.oldest_writer_xids.remove(&commit.transaction_id).is_some();
         let may_have_origin =
             self.replicated_xids.remove(&commit.transaction_id) || is_streamed || commit.time_us > self.send_time_us;
@@ -218,7 +245,7 @@ impl Decoder {
         match self.proof.take() {
             Some(proof) if proof.anchor != commit => Err(proof.create_failure()),
             Some(_) => Ok(None),
-            None => Ok(Some(Event::Commit { commit, kind })),
+            None => Ok(Some(Event::Commit { commit, kind, mutation_ids })),
         }
     }
 }

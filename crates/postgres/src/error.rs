@@ -58,7 +58,7 @@ impl From<Reload> for SourceError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Reload {
     pub message: String,
-    /// The commits at or below this LSN seem to be in the database still. `History::compare_run` decides that.
+    /// The commits at or below this LSN seem to be in the database still. It only chooses the log's fork.
     pub surviving_lsn: u64,
 }
 
@@ -70,6 +70,10 @@ impl From<Reload> for String {
 }
 
 impl Reload {
+    pub fn suggests_loss(&self) -> bool {
+        self.surviving_lsn < u64::MAX
+    }
+
     /// Creates a reload that discards no commit.
     pub fn new(message: impl Into<String>) -> Self {
         Self { message: message.into(), surviving_lsn: u64::MAX }

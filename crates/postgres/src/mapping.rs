@@ -382,6 +382,7 @@ fn build_schema(
         settings: catalog.settings.settings.clone(),
         complete_position: 0,
         upstream_forks: BTreeMap::new(),
+        proven_loss: None,
         query_refusals: BTreeMap::new(),
     })
 }

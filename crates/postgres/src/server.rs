@@ -139,8 +139,7 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         let version = source.get_streaming_state().map(|(state, _)| state.head.version);
         version_sender.send_if_modified(|current| std::mem::replace(current, version) != version);
     });
-    let (status, serve_probes) =
-        StatusService::new(runtime.get_remote_handle(), streaming_version, session_config.url.clone());
+    let status = StatusService { source: runtime.get_remote_handle(), streaming_version };
     // The sessions have their own thread, so that reading PostgreSQL overlaps with the state machine.
     let session_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("postgres").enable_all().build()?;
@@ -159,7 +158,6 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
 
     let sessions = session_runtime.spawn(run_sessions(runtime.get_remote_handle(), session_config));
     let checks = session_runtime.spawn(standby_check.repeat_checks(runtime.get_remote_handle()));
-    session_runtime.spawn(serve_probes);
     let handle = runtime.get_local_handle();
     let poll_after_jobs = async {
         loop {

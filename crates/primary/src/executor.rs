@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use livejoin_data::{Change, Schema};
 use livejoin_progress::Version;
-use livejoin_writer::{ClockUpdate, LogWriter, Router, RowStore, UndoLog, update_clock};
+use livejoin_writer::{ClockUpdate, KeyBuckets, LogWriter, Router, RowStore, UndoLog, update_clock};
 
-use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotentRequest};
+use crate::idempotency::IdempotentRequest;
 use crate::transaction::{NetChange, Operations, WriteSet};
 use crate::{ApiError, Transaction};
 
@@ -47,7 +47,7 @@ pub(crate) enum Execution {
 
 pub(crate) struct Executor {
     write_set: WriteSet,
-    buckets: Buckets,
+    buckets: KeyBuckets,
     version_row: Vec<u8>,
     suspended: Option<Progress>,
 }
@@ -66,7 +66,7 @@ pub(crate) struct Context<'a> {
 
 impl Executor {
     pub fn new(seed: u64, now: Instant) -> Self {
-        Self { write_set: WriteSet::new(seed), buckets: Buckets::new(now), version_row: Vec::new(), suspended: None }
+        Self { write_set: WriteSet::new(seed), buckets: KeyBuckets::new(now), version_row: Vec::new(), suspended: None }
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -149,9 +149,9 @@ impl Executor {
             let change = NetChange { stream, key: &request.key.0, row: Some(&self.version_row), compressed_row: None };
             apply_change(context, change);
         }
-        for _ in 0..EXPIRED_KEYS_PER_COMMIT {
+        for _ in 0..KeyBuckets::EXPIRED_KEYS_PER_COMMIT {
             if let Some((stream, key)) = self.buckets.take_expired_key(context.store, context.now) {
-                let change = NetChange { stream, key: &key.0, row: None, compressed_row: None };
+                let change = NetChange { stream, key: &key, row: None, compressed_row: None };
                 apply_change(context, change);
             }
         }

@@ -20,6 +20,7 @@ pub mod error_code {
     pub const INVALID_MESSAGE: &str = "invalid_message";
     pub const INVALID_PARAMS: &str = "invalid_params";
     pub const MESSAGE_TOO_LARGE: &str = "message_too_large";
+    pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
     pub const QUERY_FAILED: &str = "query_failed";
     pub const RATE_LIMITED: &str = "rate_limited";
     pub const REWOUND: &str = "rewound";
@@ -40,6 +41,10 @@ pub enum ClientMessage {
         /// Whether the client understands `ServerMessage::Suspended`.
         #[serde(default)]
         suspension: bool,
+        /// Whether the client understands `ServerMessage::OutcomeUnknown`. One that ignored it would take the next update
+        /// for a confirmation, so it gets `ServerMessage::Rewound` instead.
+        #[serde(default)]
+        outcome_unknown: bool,
     },
     /// Asks for `ServerMessage::Description` and `ServerMessage::Gaps`.
     Describe {
@@ -159,13 +164,21 @@ pub enum ServerMessage {
         #[serde(default)]
         results: Vec<SubscriptionResult>,
     },
+    /// The version of a `Sync` is provably lost.
     Rewound {
+        version: Version,
+    },
+    /// Nothing proves whether the upstream database still has the version of a `Sync`.
+    OutcomeUnknown {
         version: Version,
     },
     /// Versions that the log has never issued, so that no result includes their commits. Sent only after `Describe`, and
     /// before the first result above a new gap.
     Gaps {
         gaps: Vec<PositionGap>,
+        /// Whether the upstream database may still have those commits.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        outcome_unknown: bool,
     },
     /// The application has changed, so a request that failed before this message may now succeed. Sent only after `Describe`.
     Deployed,

@@ -187,6 +187,7 @@ impl Simulation {
 
     fn observe_messages(&mut self) {
         let now = self.get_time();
+        self.history.divergence_lsns.clone_from(&self.cluster.postgres.divergence_lsns);
         for sent in self.cluster.network.sent_messages.iter_mut().flat_map(|messages| messages.drain(..)) {
             if let Some(Process::Source(process)) = &self.cluster.hosts[sent.sender].process
                 && let Message::WriterRequest(

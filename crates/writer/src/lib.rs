@@ -3,8 +3,10 @@
 //! Positions may be sparse: the owner of a [`LogWriter`] assigns them.
 
 mod clock;
+mod key_buckets;
 mod key_queue;
 mod log_writer;
+mod mutation_ids;
 mod node;
 mod replica;
 mod routing;
@@ -14,8 +16,10 @@ mod undo;
 mod workers;
 
 pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_clock};
+pub use key_buckets::KeyBuckets;
 pub use livejoin_sql::withdraw_routings;
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
+pub use mutation_ids::{MutationId, MutationIds};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
 pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange};

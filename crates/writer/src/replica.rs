@@ -194,9 +194,10 @@ impl Replica {
         &mut self.store
     }
 
-    /// Drops every table and all before-images, for an owner that forks the log without undoing its rows.
+    /// Drops the rows and all before-images, for an owner that forks the log without undoing them. `SYSTEM_TABLE` keeps
+    /// all its rows, including those that the fork discards.
     pub fn discard_rows(&mut self) {
-        self.set_tables(&[]);
+        self.set_tables(&[SYSTEM_TABLE]);
         self.router.reset_routings();
         self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
     }

@@ -78,7 +78,9 @@ impl Connection {
             && *revision != services.unissued_ranges_revision
         {
             *revision = services.unissued_ranges_revision;
-            services.output.append_message(&ServerMessage::Gaps { gaps: services.unissued_ranges.clone() });
+            let outcome_unknown = services.catalog.as_ref().is_some_and(|catalog| catalog.is_from_postgres());
+            let gaps = services.unissued_ranges.clone();
+            services.output.append_message(&ServerMessage::Gaps { gaps, outcome_unknown });
         }
     }
 
@@ -132,7 +134,9 @@ impl Connection {
     fn answer_syncs(&mut self, services: &mut Services) {
         self.sync_versions.retain(|&version| {
             let is_discarded = services.is_commit_lost(version);
-            if is_discarded {
+            if is_discarded && self.accepts_unknown_outcome && !services.is_loss_proven(version) {
+                services.output.append_message(&ServerMessage::OutcomeUnknown { version });
+            } else if is_discarded {
                 services.output.append_message(&ServerMessage::Rewound { version });
             }
             !is_discarded && Some(version) > self.version

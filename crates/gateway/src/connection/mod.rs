@@ -160,6 +160,7 @@ pub(crate) struct Connection {
     credentials: Option<Credentials>,
     accepts_reset_differences: bool,
     accepts_suspension: bool,
+    accepts_unknown_outcome: bool,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
     /// The version of the client's previous connection, until the first `subscribed`.
@@ -202,6 +203,7 @@ impl Connection {
             credentials: None,
             accepts_reset_differences: false,
             accepts_suspension: false,
+            accepts_unknown_outcome: false,
             version: None,
             previous_version: None,
             unissued_ranges_revision: None,

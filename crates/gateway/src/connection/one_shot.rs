@@ -70,11 +70,19 @@ impl Services {
             || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
     }
 
+    /// Requires `is_commit_lost`.
+    pub(super) fn is_loss_proven(&self, version: Version) -> bool {
+        self.catalog.as_ref().is_some_and(|catalog| catalog.is_loss_proven(version))
+    }
+
     pub(super) fn check_not_discarded(&self, minimum_version: Version) -> Result<(), ClientError> {
-        if self.is_commit_lost(minimum_version) {
-            let message = format!("a rewind discarded version {minimum_version}");
-            return Err(ClientError::new(error_code::REWOUND, message));
+        if !self.is_commit_lost(minimum_version) {
+            Ok(())
+        } else if self.is_loss_proven(minimum_version) {
+            Err(ClientError::new(error_code::REWOUND, format!("a rewind discarded version {minimum_version}")))
+        } else {
+            let message = format!("nothing proves whether PostgreSQL still has version {minimum_version}");
+            Err(ClientError::new(error_code::OUTCOME_UNKNOWN, message))
         }
-        Ok(())
     }
 }

@@ -30,8 +30,9 @@ impl Connection {
         };
         self.admit_requests(services, request_count)?;
         match (message, self.credentials.is_some()) {
-            (ClientMessage::Hello { token, reset_differences, suspension }, false) => {
+            (ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown }, false) => {
                 self.accepts_suspension = suspension;
+                self.accepts_unknown_outcome = outcome_unknown;
                 self.accepts_reset_differences = reset_differences;
                 self.authenticate_token(services, &token).map(drop)
             }

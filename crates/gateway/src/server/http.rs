@@ -157,7 +157,7 @@ fn create_error_response(ClientError { code, message }: ClientError) -> Response
         error_code::FORBIDDEN => StatusCode::FORBIDDEN,
         error_code::UNKNOWN_QUERY | NOT_FOUND => StatusCode::NOT_FOUND,
         METHOD_NOT_ALLOWED => StatusCode::METHOD_NOT_ALLOWED,
-        error_code::REWOUND => StatusCode::CONFLICT,
+        error_code::REWOUND | error_code::OUTCOME_UNKNOWN => StatusCode::CONFLICT,
         error_code::MESSAGE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
         error_code::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         error_code::INTERNAL => StatusCode::INTERNAL_SERVER_ERROR,

@@ -36,7 +36,12 @@ fn serve_another_subject_while_one_keeps_opening_connections() {
     let token = sign_token(json!({"exp": 3600, "sub": "flood"}));
     for _ in 0..200 {
         let client = cluster.open_client();
-        let hello = ClientMessage::Hello { token: token.clone(), reset_differences: false, suspension: false };
+        let hello = ClientMessage::Hello {
+            token: token.clone(),
+            reset_differences: false,
+            suspension: false,
+            outcome_unknown: false,
+        };
         cluster.send_message(client, hello);
         cluster.run_for_ms(1);
     }

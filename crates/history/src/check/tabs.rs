@@ -28,6 +28,9 @@ enum ServerMessage {
     Rewound {
         version: Version,
     },
+    OutcomeUnknown {
+        version: Version,
+    },
     Error {
         id: Option<u64>,
         code: String,
@@ -283,6 +286,13 @@ impl Tab<'_> {
             }
             ServerMessage::Update { version, results } => self.handle_results(time, version, &results, false, report),
             ServerMessage::Other => Ok(()),
+            ServerMessage::OutcomeUnknown { version } => {
+                self.end_syncs(time, report, |sync_version| sync_version == version);
+                Err((
+                    Guarantee::ReadYourWrites,
+                    format!("the simulated primary's log proves the outcome of {version:?}"),
+                ))
+            }
             ServerMessage::Rewound { version } => {
                 report.increment_count("rewound_syncs");
                 self.end_syncs(time, report, |sync_version| sync_version == version);

@@ -128,7 +128,7 @@ impl Tab<'_> {
     /// Returns `Ok` if the tab chose to disconnect. Without `liveness`, pings and `SILENCE_TIMEOUT` detect a dead peer.
     async fn run_connection(&mut self, mut socket: Socket, mut liveness: Option<&mut Liveness>) -> Result<()> {
         // Half of the passive tabs (even index) and half of the active tabs (odd index) request resets as differences.
-        let mut hello = json!({"type": "hello"});
+        let mut hello = json!({"type": "hello", "outcome_unknown": true});
         if self.index % 4 >= 2 {
             hello["reset_differences"] = json!(true);
         }

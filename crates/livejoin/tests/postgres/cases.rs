@@ -4,7 +4,8 @@ use livejoin_progress::Version;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
-use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, read_commit_lsns};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
+use crate::own_writes::Mutation;
 use crate::recorder::{create_subscribe_message, exchange_messages, sync_to_version};
 use crate::script::Script;
 
@@ -257,13 +258,16 @@ fn do_not_advance_past_a_commit_that_is_not_yet_flushed() {
     let mut script = Script::start(ITEMS_SCHEMA, ITEMS_QUERY, &[]);
     for _ in 0..5 {
         let start_lsn = query_flush_lsn(&mut script.client);
-        let sql = "BEGIN; SET LOCAL synchronous_commit = off; UPDATE items SET amount = amount + 1; SELECT txid_current(); COMMIT";
-        let xid = query_integer(&mut script.client, sql);
-        let lsn = query_text(&mut script.client, "SELECT pg_current_wal_insert_lsn()");
-        let version = script.cluster.wait_for_status(&format!("?lsn={lsn}")).sync_version.unwrap();
+        let sql = "BEGIN; SET LOCAL synchronous_commit = off; UPDATE items SET amount = amount + 1";
+        let mutation = Mutation::create();
+        let xid = query_integer(
+            &mut script.client,
+            &format!("{sql}; {}; SELECT txid_current(); COMMIT", mutation.format_sql()),
+        );
+        let version = mutation.get_version(&script.cluster);
         sync_to_version(&script.cluster, version);
         let commit_lsn = read_commit_lsns(&mut script.client, start_lsn)[&(xid as u32)];
-        assert!(commit_lsn <= version.position);
+        assert_eq!(commit_lsn, version.position);
         script.expected_results.insert(commit_lsn, query_rows(&mut script.client, ITEMS_QUERY));
     }
     script.check_results();

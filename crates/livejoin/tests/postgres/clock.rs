@@ -4,7 +4,8 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_flush_lsn, query_rows};
-use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
+use crate::own_writes::Mutation;
+use crate::recorder::{Recorder, check_sync, wait_for_result_position};
 
 const SCHEMA: &str = "CREATE TABLE items (
     id integer PRIMARY KEY, team_id integer, created_at timestamptz DEFAULT now(), due_at timestamp)";
@@ -42,10 +43,10 @@ fn show_a_row_with_a_default_time_at_the_version_of_its_commit() {
     cluster.restart(query_sql, || {});
     let (recorder, mut client) = (Recorder::start(&cluster), database.server.connect());
     for id in 1..=20 {
-        client.batch_execute(&format!("INSERT INTO items VALUES ({id})")).unwrap();
-        let lsn = query_flush_lsn(&mut client);
-        let version = cluster.wait_for_status(&format!("?lsn={:X}/{:X}", lsn >> 32, lsn as u32)).sync_version.unwrap();
-        assert_ne!(sync_to_version(&cluster, version)["type"], "rewound");
+        let mutation = Mutation::create();
+        client.batch_execute(&format!("INSERT INTO items VALUES ({id}); {}", mutation.format_sql())).unwrap();
+        let version = mutation.get_version(&cluster);
+        check_sync(&cluster, version);
     }
     recorder.wait_for_rows(&cluster, &vec![vec!["21".to_owned(); 2]]);
     recorder.check_rows(|rows| assert_eq!(rows[0][0], rows[0][1]));

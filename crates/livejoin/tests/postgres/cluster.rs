@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const JWT_SECRET: &str = "a secret of at least thirty-two bytes";
-const ADMIN_TOKEN: &str = "an admin token for tests";
+pub const ADMIN_TOKEN: &str = "an admin token for tests";
 pub const PARTITION_COUNT: u32 = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -34,7 +34,6 @@ pub struct Status {
     pub version: Version,
     pub forks: Vec<Version>,
     pub lsn_offset: u64,
-    pub sync_version: Option<Version>,
 }
 
 /// Where a snapshot became visible.

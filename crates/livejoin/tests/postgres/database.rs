@@ -59,12 +59,6 @@ pub fn query_flush_lsn(client: &mut Client) -> u64 {
     query_integer(client, "SELECT pg_current_wal_flush_lsn() - '0/0'")
 }
 
-/// Returns the query string of `/v1/status` for the session's last commit.
-pub fn query_status_parameters(client: &mut Client) -> String {
-    let start_sql = "extract(epoch FROM pg_postmaster_start_time())";
-    query_text(client, &format!("SELECT concat('?lsn=', pg_current_wal_flush_lsn(), '&server_start=', {start_sql})"))
-}
-
 /// Returns PostgreSQL's own result of `sql`.
 pub fn query_rows(client: &mut Client, sql: &str) -> Rows {
     let row_sql = "SELECT json_agg(value) FROM json_each(to_json(result))";

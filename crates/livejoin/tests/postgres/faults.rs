@@ -9,7 +9,8 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text};
-use crate::recorder::{Recorder, sync_to_version};
+use crate::own_writes::Mutation;
+use crate::recorder::{Recorder, check_sync, sync_to_version};
 use crate::script::Script;
 use crate::stored_rows::count_tables_with_rows;
 use crate::workload::{History, QUERY_SQL, SCHEMA_SQL, Writers};
@@ -155,7 +156,7 @@ fn rewind_to_the_switch_point_of_a_promoted_standby() {
     // On a promoted server the replay position is frozen, and the flush position must be used.
     let mut client = scenario.database.server.connect();
     let version = Version::new(status.version.timeline, query_flush_lsn(&mut client));
-    assert_ne!(sync_to_version(&scenario.cluster, version)["type"], "rewound");
+    check_sync(&scenario.cluster, version);
     scenario.check_results();
 }
 
@@ -180,27 +181,14 @@ fn offset_positions_after_a_restore_to_a_point_that_the_log_no_longer_retains() 
         }
     });
     let mut client = scenario.database.server.connect();
-    let check_offset = |parameters: &str, lsn: u64| {
-        let status = scenario.cluster.wait_for_status(parameters);
-        assert!(status.lsn_offset > 0);
-        assert_eq!(status.sync_version, Some(Version::new(status.version.timeline, lsn + status.lsn_offset)));
-        assert_ne!(sync_to_version(&scenario.cluster, status.sync_version.unwrap())["type"], "rewound");
-    };
-    let format_parameter = |lsn: u64| format!("?lsn={:X}/{:X}", lsn >> 32, lsn as u32);
-    let server_start = query_text(&mut client, "SELECT extract(epoch FROM pg_postmaster_start_time())");
-    let lsn = query_flush_lsn(&mut client);
-    check_offset(&format!("{}&server_start={server_start}", format_parameter(lsn)), lsn);
+    let (start_lsn, mutation) = (query_flush_lsn(&mut client), Mutation::create());
+    scenario.database.execute(&mutation.format_sql());
+    let (version, lsn_offset) =
+        (mutation.get_version(&scenario.cluster), scenario.cluster.wait_for_status("").lsn_offset);
+    assert!(lsn_offset > 0);
+    assert!((start_lsn + 1..=query_flush_lsn(&mut client)).contains(&(version.position - lsn_offset)));
+    check_sync(&scenario.cluster, version);
     assert_eq!(sync_to_version(&scenario.cluster, lost_version)["type"], "rewound");
-
-    // Without `server_start`, this LSN also names lost WAL. Those after the end of that WAL do not.
-    let ambiguous_version = scenario.cluster.wait_for_status(&format_parameter(lsn)).sync_version.unwrap();
-    assert_eq!(sync_to_version(&scenario.cluster, ambiguous_version)["type"], "rewound");
-    let (_, snapshot) = scenario.cluster.list_snapshots().pop_last().unwrap();
-    while query_flush_lsn(&mut client) < snapshot.position {
-        scenario.database.execute("CREATE TABLE t (); DROP TABLE t; SELECT pg_switch_wal()");
-    }
-    let lsn = query_flush_lsn(&mut client);
-    check_offset(&format_parameter(lsn), lsn);
     scenario.check_results();
 }
 

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_command, send_signal, write_query};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::{Recorder, Rows, query_result_version, sync_to_version};
+use crate::recorder::{Recorder, Rows, check_sync, query_result_version};
 use crate::script::Script;
 use crate::stored_rows::count_tables_with_rows;
 
@@ -205,7 +205,7 @@ fn delay_at_most_the_table_that_an_open_transaction_has_altered() {
         let mut transaction = migration.open_transaction(sql);
         migration.check_notes_are_live();
         let version = Version::new(1, query_flush_lsn(&mut migration.script.client));
-        assert_ne!(sync_to_version(&migration.script.cluster, version)["type"], "rewound");
+        check_sync(&migration.script.cluster, version);
 
         transaction.batch_execute("SET track_activities = off").unwrap();
         migration.wait_for_log_count("an open transaction has altered it", index + 1);

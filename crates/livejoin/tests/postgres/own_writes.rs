@@ -1,17 +1,74 @@
-//! Reading one's own writes around a failover, after which the same LSNs name other commits.
+//! Reading one's own writes by mutation ids, also around a failover, after which the same LSNs name other commits.
 
+use std::cell::OnceCell;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use livejoin_progress::Version;
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token};
-use crate::database::{Database, query_status_parameters};
+use crate::cluster::{ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_http_client};
+use crate::database::{Database, query_flush_lsn};
 use crate::recorder::sync_to_version;
+use crate::restores::{insert_row, query_rows_at_version};
 use crate::url_target::start_forwarder;
+
+pub struct Mutation {
+    id: String,
+    /// The source's first answer.
+    version: OnceCell<Result<Version, Value>>,
+}
+
+impl Mutation {
+    pub fn create() -> Self {
+        static NEXT_INDEX: AtomicU32 = AtomicU32::new(0);
+        Self { id: format!("mutation ü&{}", NEXT_INDEX.fetch_add(1, Ordering::Relaxed)), version: OnceCell::new() }
+    }
+
+    /// Returns the statement that gives a transaction this id.
+    pub fn format_sql(&self) -> String {
+        format!("SELECT pg_logical_emit_message(true, 'livejoin.mutation', '{}')", self.id)
+    }
+
+    /// Returns `sync_version`, or the code of the source's error.
+    pub fn request_version(&self, cluster: &Cluster) -> Result<Version, Value> {
+        let status = request_status(cluster, "mutation_id", &self.id)?;
+        assert_eq!(status["mutation_id"], *self.id);
+        Ok(serde_json::from_value(status["sync_version"].clone()).unwrap())
+    }
+
+    pub fn get_version(&self, cluster: &Cluster) -> Version {
+        self.version.get_or_init(|| self.request_version(cluster)).clone().unwrap()
+    }
+
+    /// Returns the rows at or above the commit, or an error code. The source must still confirm what the gateway does.
+    pub fn query_rows(&self, cluster: &Cluster) -> Value {
+        let version = self.version.get_or_init(|| self.request_version(cluster));
+        let answer = version.clone().map_or_else(|code| code, |version| query_rows_at_version(cluster, version));
+        assert!(!answer.is_array() || self.request_version(cluster) == *version);
+        answer
+    }
+}
+
+/// Returns the active source's status, or the code of its error.
+fn request_status(cluster: &Cluster, name: &str, value: &str) -> Result<Value, Value> {
+    cluster.wait_for("a source is streaming", || {
+        cluster.list_nodes().iter().filter(|node| node["role"] == "primary").find_map(|node| {
+            let url = format!("{}/v1/status", node["http_url"].as_str().unwrap());
+            let url = reqwest::Url::parse_with_params(&url, [(name, value)]).unwrap();
+            let request = create_http_client().get(url).bearer_auth(ADMIN_TOKEN).timeout(Duration::from_secs(30));
+            let status: Value = block_on(async { request.send().await?.json().await }).ok()?;
+            match &status["error"]["code"] {
+                Value::Null => Some(Ok(status)),
+                code => (code != "unavailable").then(|| Err(code.clone())),
+            }
+        })
+    })
+}
 
 struct Failover {
     cluster: Cluster,
@@ -44,96 +101,88 @@ impl Failover {
     fn move_url(&self) {
         *self.url_target.lock().unwrap() = self.standby_port.get_address();
     }
-
-    fn get_sync_version(&self, parameters: &str) -> Version {
-        self.cluster.wait_for_status(parameters).sync_version.unwrap()
-    }
-
-    /// Returns the rows, or `None` for `rewound`.
-    fn query_rows(&self, minimum_version: Version) -> Option<Value> {
-        self.cluster.wait_for("the query is answered", || {
-            let request = create_http_client().post(format!("{}/v1/query", self.cluster.get_gateway_url()));
-            let request = request
-                .bearer_auth(create_token())
-                .json(&json!({"query": "result", "minimum_version": minimum_version}));
-            let response: Value = block_on(async { request.send().await?.json().await }).ok()?;
-            let is_final = response["rows"].is_array() || response["error"]["code"] == "rewound";
-            is_final.then(|| response.get("rows").cloned())
-        })
-    }
-}
-
-/// Returns the parameters of `/v1/status` for the commit, with and without `server_start`.
-fn insert_row(server: &TestPostgres, id: u32, padding_bytes: usize) -> [String; 2] {
-    let mut client = server.connect();
-    let padding_sql = format!("SELECT pg_logical_emit_message(false, 'test', repeat(' ', {padding_bytes}))");
-    client.batch_execute(&format!("{padding_sql}; INSERT INTO items VALUES ({id}, 1)")).unwrap();
-    let parameters = query_status_parameters(&mut client);
-    [parameters.clone(), parameters.split_once('&').unwrap().0.to_owned()]
 }
 
 #[test]
-fn confirm_neither_a_lost_commit_nor_one_of_a_server_that_is_not_followed() {
-    let mut failover = Failover::start();
-    let lost_parameters = insert_row(&failover.primary.server, 1, 100_000);
-    for parameters in &lost_parameters {
-        assert_eq!(failover.query_rows(failover.get_sync_version(parameters)), Some(json!([[1]])));
+fn keep_mutation_ids_across_a_takeover_a_restart_and_a_reload() {
+    let Failover { mut cluster, primary, .. } = Failover::start();
+    let mutation = insert_row(&primary.server, 1, 0);
+    assert_eq!(mutation.query_rows(&cluster), json!([[1]]));
+    cluster.kill_source(|| {});
+    assert_eq!(mutation.query_rows(&cluster), json!([[1]]));
+    cluster.restart("SELECT id::integer FROM items ORDER BY id", || {});
+    assert_eq!(mutation.query_rows(&cluster), json!([[1]]));
+    primary.execute("DROP PUBLICATION livejoin");
+    cluster.wait_for_timeline_above(1);
+    assert_eq!(mutation.query_rows(&cluster), json!([[1]]));
+}
+
+#[test]
+fn confirm_only_the_ids_of_committed_transactions() {
+    let Failover { cluster, primary, .. } = Failover::start();
+    let [streamed, aborted, untransactional] = [(); 3].map(|()| Mutation::create());
+    let padding_sql = "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 20000000))";
+    primary.execute(&format!("BEGIN; {}; {padding_sql}; ROLLBACK", aborted.format_sql()));
+    primary.execute(&untransactional.format_sql().replace("true", "false"));
+    primary.execute(&format!("{}; {padding_sql}", streamed.format_sql()));
+    assert_eq!(streamed.query_rows(&cluster), json!([]));
+    for mutation in [aborted, untransactional] {
+        assert_eq!(mutation.query_rows(&cluster), "outcome_unknown");
     }
+    for (name, value) in [("lsn", "0/1"), ("mutation_id", ""), ("mutation_id", &"x".repeat(257))] {
+        assert_eq!(request_status(&cluster, name, value), Err(json!("invalid_request")), "{name}={value}");
+    }
+}
+
+#[test]
+fn confirm_no_lost_commit_after_the_new_primary_has_passed_its_lsn() {
+    let mut failover = Failover::start();
+    let lost = insert_row(&failover.primary.server, 1, 100_000);
+    assert_eq!(lost.query_rows(&failover.cluster), json!([[1]]));
     failover.promote_standby();
-    let [exact_parameters, bare_parameters] = insert_row(&failover.standby, 2, 0);
     failover.move_url();
-    assert_eq!(failover.query_rows(failover.get_sync_version(&bare_parameters)), None);
-    assert_eq!(failover.query_rows(failover.get_sync_version(&exact_parameters)), Some(json!([[2]])));
-    for parameters in &lost_parameters {
-        assert_eq!(failover.query_rows(failover.get_sync_version(parameters)), None, "{parameters}");
-    }
-    for parameters in insert_row(&failover.standby, 3, 0) {
-        assert_eq!(failover.query_rows(failover.get_sync_version(&parameters)), Some(json!([[2], [3]])));
-    }
+    failover.cluster.wait_for_timeline_above(1);
+    assert_eq!(insert_row(&failover.standby, 2, 1 << 20).query_rows(&failover.cluster), json!([[2]]));
+    assert_eq!(lost.query_rows(&failover.cluster), "rewound");
+    assert_eq!(lost.request_version(&failover.cluster), Err(json!("outcome_unknown")));
 }
 
 #[test]
-fn report_a_lost_commit_below_the_snapshot_as_rewound() {
+fn refuse_a_lost_commit_below_the_snapshot() {
     let mut failover = Failover::start();
-    let kept_version = failover.get_sync_version("?lsn=0/1");
-    let lost_version = failover.get_sync_version(&insert_row(&failover.primary.server, 1, 0)[0]);
+    let lost = insert_row(&failover.primary.server, 1, 0);
+    let lost_version = lost.get_version(&failover.cluster);
+    let kept_version = Version::new(1, failover.cluster.list_snapshots()[&1].position);
     failover.primary.execute("DROP PUBLICATION livejoin");
-    failover.cluster.wait_for_timeline_above(lost_version.timeline);
+    failover.cluster.wait_for_timeline_above(1);
+    let timeline = failover.cluster.get_timeline();
     failover.primary.server.stop("immediate");
     failover.promote_standby();
-    let [parameters, _] = insert_row(&failover.standby, 2, 0);
+    insert_row(&failover.standby, 2, 0);
     failover.move_url();
-    assert_eq!(failover.query_rows(failover.get_sync_version(&parameters)), Some(json!([[2]])));
-    assert_eq!(failover.query_rows(lost_version), None);
-    assert_eq!(sync_to_version(&failover.cluster, lost_version)["type"], "rewound");
-    assert_eq!(failover.query_rows(kept_version), Some(json!([[2]])));
+    failover.cluster.wait_for_timeline_above(timeline);
+    assert_eq!(insert_row(&failover.standby, 3, 0).query_rows(&failover.cluster), json!([[2], [3]]));
+    assert_eq!(lost.query_rows(&failover.cluster), "outcome_unknown");
+    assert_eq!(lost.request_version(&failover.cluster), Err(json!("outcome_unknown")));
+    assert_eq!(sync_to_version(&failover.cluster, lost_version)["type"], "outcome_unknown");
+    assert_eq!(query_rows_at_version(&failover.cluster, kept_version), json!([[2], [3]]));
 }
 
 #[test]
 fn fork_after_a_failover_that_keeps_the_slot_and_loses_an_undelivered_commit() {
     let mut failover = Failover::start();
     let side_port = ReservedPort::reserve(0).unwrap();
-    failover.get_sync_version(&insert_row(&failover.primary.server, 1, 0)[0]);
+    insert_row(&failover.primary.server, 1, 0).get_version(&failover.cluster);
     let server = &mut failover.primary.server;
     server.stop("fast");
     failover.standby = server.create_disk_copy();
     server.resume_on_port(side_port.get_address().port());
-    insert_row(server, 2, 0);
-    let lost_version = Version::new(1, crate::database::query_flush_lsn(&mut server.connect()));
+    let lost = insert_row(server, 2, 0);
+    let lost_version = Version::new(1, query_flush_lsn(&mut server.connect()));
     failover.promote_standby();
-    let [parameters, _] = insert_row(&failover.standby, 3, 100_000);
     failover.move_url();
-    assert_eq!(failover.query_rows(failover.get_sync_version(&parameters)), Some(json!([[1], [3]])));
-    assert_eq!(failover.query_rows(lost_version), None);
-}
-
-#[test]
-fn resolve_an_ambiguous_lsn_to_no_version_that_a_lagging_tab_has_passed() {
-    let mut failover = Failover::start();
-    let [lost_parameters, _] = insert_row(&failover.primary.server, 1, 100_000);
-    let tab_version = failover.get_sync_version(&lost_parameters);
-    failover.promote_standby();
-    let [_, bare_parameters] = insert_row(&failover.standby, 2, 0);
-    failover.move_url();
-    assert!(failover.get_sync_version(&bare_parameters) > tab_version);
+    failover.cluster.wait_for_timeline_above(1);
+    assert_eq!(insert_row(&failover.standby, 3, 100_000).query_rows(&failover.cluster), json!([[1], [3]]));
+    assert_eq!(lost.query_rows(&failover.cluster), "outcome_unknown");
+    assert!(query_rows_at_version(&failover.cluster, lost_version).is_string());
 }

@@ -208,7 +208,9 @@ pub fn exchange_messages(cluster: &Cluster, messages: &[Value], is_expected: imp
     let url = format!("{}/v1/live", cluster.get_gateway_url().replacen("http", "ws", 1));
     let exchange = async {
         let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
-        for message in [&json!({"type": "hello", "token": create_token()})].into_iter().chain(messages) {
+        for message in
+            [&json!({"type": "hello", "token": create_token(), "outcome_unknown": true})].into_iter().chain(messages)
+        {
             socket.send(message.to_string().into()).await.unwrap();
         }
         loop {
@@ -231,7 +233,16 @@ pub fn sync_to_version(cluster: &Cluster, version: Version) -> Value {
     let messages = [create_subscribe_message(Value::Null), json!({"type": "sync", "version": version})];
     let is_answer = |response: &Value| {
         let reached = serde_json::from_value::<Version>(response["version"].clone());
-        response["type"] == "rewound" || reached.is_ok_and(|it| it.timeline == version.timeline && it >= version)
+        response["type"] == "rewound"
+            || response["type"] == "outcome_unknown"
+            || reached.is_ok_and(|it| it.timeline == version.timeline && it >= version)
     };
     exchange_messages(cluster, &messages, is_answer)
+}
+
+/// Asserts that the gateway confirms `version`.
+#[track_caller]
+pub fn check_sync(cluster: &Cluster, version: Version) {
+    let answer = sync_to_version(cluster, version);
+    assert!(answer["type"] == "subscribed" || answer["type"] == "update", "{answer}");
 }

@@ -11,7 +11,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, pause_process, send_signal};
-use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
+use crate::own_writes::Mutation;
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 use crate::snapshot_races::OpenTransaction;
 use crate::url_target::{start_forwarder, start_rewriting_forwarder};
@@ -19,12 +20,13 @@ use crate::url_target::{start_forwarder, start_rewriting_forwarder};
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
 
-/// Writes `padding_bytes` of WAL before the row. Returns the parameters of `/v1/status` for the commit.
-pub fn insert_row(database: &Database, id: u32, padding_bytes: usize) -> String {
-    let mut client = database.server.connect();
+/// Writes `padding_bytes` of WAL before the row.
+pub fn insert_row(server: &TestPostgres, id: u32, padding_bytes: usize) -> Mutation {
+    let mutation = Mutation::create();
     let padding_sql = format!("SELECT pg_logical_emit_message(false, 'test', repeat(' ', {padding_bytes}))");
-    client.batch_execute(&format!("{padding_sql}; INSERT INTO items VALUES ({id}, 1)")).unwrap();
-    query_status_parameters(&mut client)
+    let sql = format!("{padding_sql}; INSERT INTO items VALUES ({id}, 1); {}", mutation.format_sql());
+    server.connect().batch_execute(&sql).unwrap();
+    mutation
 }
 
 pub fn create_disk_copy(database: &Database) -> TestPostgres {
@@ -52,60 +54,52 @@ pub fn promote_standby(database: &mut Database, mut standby: TestPostgres) {
     database.server = standby;
 }
 
-/// Returns the rows at or above the commit that `status_parameters` name, or `None` for `rewound`.
-pub fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Option<Value> {
-    query_rows_at_version(cluster, cluster.wait_for_status(status_parameters).sync_version)
-}
-
-/// Returns `None` for `rewound`.
-fn query_rows_at_version(cluster: &Cluster, minimum_version: Option<Version>) -> Option<Value> {
+/// Returns the rows, or the code by which the gateway refuses `minimum_version`.
+pub fn query_rows_at_version(cluster: &Cluster, minimum_version: Version) -> Value {
     let body = json!({"query": "result", "minimum_version": minimum_version});
     cluster.wait_for("the query is answered", || {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
         let request = request.bearer_auth(create_token()).json(&body);
         let response: Value = block_on(async { request.send().await?.json().await }).ok()?;
-        let is_final = response["rows"].is_array() || response["error"]["code"] == "rewound";
-        is_final.then(|| response.get("rows").cloned())
+        let code = Some(&response["error"]["code"]).filter(|code| *code == "rewound" || *code == "outcome_unknown");
+        response.get("rows").or(code).cloned()
     })
 }
 
-/// Restores the disk, promotes a standby of it, and returns `query_rows_after_commit` for the commit that the restore lost.
-fn query_commit_lost_before_failover(
-    configure_standby: fn(&TestPostgres),
-    rewrite_bytes: fn(&mut [u8]),
-) -> Option<Value> {
+/// Restores the disk, promotes a standby of it, and returns `Mutation::query_rows` for the commit that the restore lost.
+fn query_commit_lost_before_failover(configure_standby: fn(&TestPostgres), rewrite_bytes: fn(&mut [u8])) -> Value {
     let mut database = Database::start(SCHEMA);
     let copy = create_disk_copy(&database);
     let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
     let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    let lost_parameters = insert_row(&database, 1, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1]])));
+    let lost_mutation = insert_row(&database.server, 1, 0);
+    assert_eq!(lost_mutation.query_rows(&cluster), json!([[1]]));
     cluster.restart(QUERY, || {
         restore_disk(&mut database, copy);
-        insert_row(&database, 2, 4 << 20);
+        insert_row(&database.server, 2, 4 << 20);
         let standby = create_disk_copy(&database);
         configure_standby(&standby);
         promote_standby(&mut database, standby);
     });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[2], [3]])));
-    query_rows_after_commit(&cluster, &lost_parameters)
+    assert_eq!(insert_row(&database.server, 3, 0).query_rows(&cluster), json!([[2], [3]]));
+    lost_mutation.query_rows(&cluster)
 }
 
 #[test]
 fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
-    assert_eq!(query_commit_lost_before_failover(|_| {}, |_| {}), None);
+    assert_eq!(query_commit_lost_before_failover(|_| {}, |_| {}), "rewound");
 }
 
 #[test]
 fn report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender() {
     let limit_senders =
         |standby: &TestPostgres| standby.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
-    assert_eq!(query_commit_lost_before_failover(limit_senders, |_| {}), None);
+    assert_eq!(query_commit_lost_before_failover(limit_senders, |_| {}), "rewound");
 }
 
 #[test]
-fn report_a_lost_commit_as_rewound_if_the_new_primary_refuses_physical_replication() {
-    assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_physical_replication_command), None);
+fn report_an_unknown_outcome_if_the_new_primary_refuses_physical_replication() {
+    assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_physical_replication_command), "outcome_unknown");
 }
 
 #[test]
@@ -115,7 +109,7 @@ fn reload_if_physical_replication_gets_no_response() {
             std::thread::park();
         }
     };
-    assert_eq!(query_commit_lost_before_failover(|_| {}, block_command), None);
+    assert_eq!(query_commit_lost_before_failover(|_| {}, block_command), "outcome_unknown");
 }
 
 fn corrupt_physical_replication_command(bytes: &mut [u8]) {
@@ -129,19 +123,20 @@ fn corrupt_physical_replication_command(bytes: &mut [u8]) {
 fn check_partial_survival(lost_padding_bytes: usize, prepare_standby: fn(&mut Database, TestPostgres) -> TestPostgres) {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 100_000);
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let kept_mutation = insert_row(&database.server, 1, 100_000);
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
     let copy = create_disk_copy(&database);
-    let lost_parameters = insert_row(&database, 2, 0);
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 3, lost_padding_bytes)).is_some());
+    let lost_mutation = insert_row(&database.server, 2, 0);
+    lost_mutation.get_version(&cluster);
+    assert!(insert_row(&database.server, 3, lost_padding_bytes).query_rows(&cluster).is_array());
     cluster.restart(QUERY, || {
         let standby = prepare_standby(&mut database, copy);
         promote_standby(&mut database, standby);
     });
-    let expected_rows = query_rows_after_commit(&cluster, &insert_row(&database, 5, 0));
-    assert!(expected_rows.is_some());
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), expected_rows);
+    let expected_rows = insert_row(&database.server, 5, 0).query_rows(&cluster);
+    assert!(expected_rows.is_array());
+    assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
+    assert_eq!(kept_mutation.query_rows(&cluster), expected_rows);
 }
 
 #[test]
@@ -153,7 +148,7 @@ fn confirm_the_commits_that_a_lagging_standby_has() {
 fn confirm_only_the_commits_before_a_restore_whose_standby_is_promoted_below_the_head_of_the_log() {
     check_partial_survival(4 << 20, |database, copy| {
         restore_disk(database, copy);
-        insert_row(database, 4, 1 << 20);
+        insert_row(&database.server, 4, 1 << 20);
         create_disk_copy(database)
     });
 }
@@ -167,7 +162,7 @@ fn confirm_the_commits_below_the_switch_point_if_the_server_has_one_wal_sender()
 }
 
 #[test]
-fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
+fn report_an_unknown_outcome_for_a_version_that_only_the_log_has_lost() {
     let database = Database::start(SCHEMA);
     let mut client = database.server.connect();
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
@@ -184,7 +179,7 @@ fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
         std::fs::rename(&backup_directory, &log_directory).unwrap();
     });
     Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
-    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
+    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "outcome_unknown");
 }
 
 /// Returns a disk copy whose slot has passed every commit so far.
@@ -201,83 +196,90 @@ fn create_disk_copy_with_current_slot(cluster: &Cluster, database: &Database) ->
 
 /// Restores an older disk, commits there, and restores a newer disk of the original server. The log's head is then
 /// `padding_bytes` above that commit, and the newer disk's WAL ends about 4 MiB above it.
-/// Returns `query_rows_after_commit` for a commit that both disks have.
-fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mut [u8])) -> Option<Value> {
+/// Returns `Mutation::query_rows` for a commit that both disks have.
+fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mut [u8]), expected_code: &str) -> Value {
     let mut database = Database::start(SCHEMA);
     let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
     let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 0);
+    let kept_mutation = insert_row(&database.server, 1, 0);
     let older_copy = create_disk_copy_with_current_slot(&cluster, &database);
-    insert_row(&database, 2, 5 << 20);
+    insert_row(&database.server, 2, 5 << 20);
     let newer_copy = create_disk_copy_with_current_slot(&cluster, &database);
     cluster.restart(QUERY, || restore_disk(&mut database, older_copy));
-    let lost_parameters = insert_row(&database, 3, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1], [3]])));
-    let lost_version = cluster.wait_for_status(&lost_parameters).sync_version.unwrap();
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, padding_bytes)).is_some());
+    let lost_mutation = insert_row(&database.server, 3, 0);
+    assert_eq!(lost_mutation.query_rows(&cluster), json!([[1], [3]]));
+    let lost_version = lost_mutation.get_version(&cluster);
+    assert!(insert_row(&database.server, 4, padding_bytes).query_rows(&cluster).is_array());
     cluster.restart(QUERY, || {
         restore_disk(&mut database, newer_copy);
-        insert_row(&database, 5, 2 << 20);
+        insert_row(&database.server, 5, 2 << 20);
     });
-    let expected_rows = query_rows_after_commit(&cluster, &insert_row(&database, 6, 0));
-    assert_eq!(expected_rows, Some(json!([[1], [2], [5], [6]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
-    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
-    query_rows_after_commit(&cluster, &kept_parameters)
+    let expected_rows = insert_row(&database.server, 6, 0).query_rows(&cluster);
+    assert_eq!(expected_rows, json!([[1], [2], [5], [6]]));
+    assert_eq!(lost_mutation.query_rows(&cluster), expected_code);
+    assert_eq!(sync_to_version(&cluster, lost_version)["type"], expected_code);
+    kept_mutation.query_rows(&cluster)
 }
 
 #[test]
 fn report_a_commit_between_two_restores_as_rewound() {
-    assert_eq!(check_commit_between_two_restores(8 << 20, |_| {}), Some(json!([[1], [2], [5], [6]])));
+    assert_eq!(check_commit_between_two_restores(8 << 20, |_| {}, "rewound"), json!([[1], [2], [5], [6]]));
 }
 
 #[test]
-fn report_a_commit_between_two_restores_as_rewound_after_a_failed_replay_without_physical_replication() {
-    check_commit_between_two_restores(5 << 20, corrupt_physical_replication_command);
+fn refuse_a_commit_between_two_restores_after_a_failed_replay_without_physical_replication() {
+    check_commit_between_two_restores(5 << 20, corrupt_physical_replication_command, "outcome_unknown");
 }
 
 #[test]
 fn confirm_a_commit_between_two_restores_if_the_second_disk_has_it() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let mut kept_parameters = Vec::new();
+    let mut kept_mutations = Vec::new();
     for kept_id in [1, 2] {
-        kept_parameters.push(insert_row(&database, kept_id, 0));
-        assert!(query_rows_after_commit(&cluster, kept_parameters.last().unwrap()).is_some());
+        kept_mutations.push(insert_row(&database.server, kept_id, 0));
+        assert!(kept_mutations.last().unwrap().query_rows(&cluster).is_array());
         let copy = create_disk_copy(&database);
-        let lost_parameters = insert_row(&database, 10, 4 << 20);
-        assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+        let lost_mutation = insert_row(&database.server, 10, 4 << 20);
+        assert!(lost_mutation.query_rows(&cluster).is_array());
         cluster.restart(QUERY, || restore_disk(&mut database, copy));
-        assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+        assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
     }
-    for parameters in kept_parameters {
-        assert_eq!(query_rows_after_commit(&cluster, &parameters), Some(json!([[1], [2]])));
+    for mutation in kept_mutations {
+        assert_eq!(mutation.query_rows(&cluster), json!([[1], [2]]));
     }
 }
 
-/// Restores a disk, drops its slot, and runs `statements`. Returns `query_rows_after_commit` for a commit that the disk has.
-pub fn query_commit_kept_without_slot(statements: &[&str]) -> Option<Value> {
+/// Restores a disk, drops its slot, and runs `statements`. Returns `Mutation::query_rows` for a commit that the disk has.
+fn query_commit_kept_without_slot(statements: &[&str]) -> Value {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let kept_mutation = insert_row(&database.server, 1, 0);
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
     let copy = create_disk_copy(&database);
-    let lost_parameters = insert_row(&database, 3, 0);
-    assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+    let lost_mutation = insert_row(&database.server, 3, 0);
+    assert!(lost_mutation.query_rows(&cluster).is_array());
     cluster.restart(QUERY, || {
         restore_disk(&mut database, copy);
         database.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
-        insert_row(&database, 2, 1 << 20);
+        insert_row(&database.server, 2, 1 << 20);
         statements.iter().for_each(|sql| database.execute(sql));
     });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 0)), Some(json!([[1], [2], [4]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
-    query_rows_after_commit(&cluster, &kept_parameters)
+    assert_eq!(insert_row(&database.server, 4, 0).query_rows(&cluster), json!([[1], [2], [4]]));
+    assert!(lost_mutation.query_rows(&cluster).is_string());
+    kept_mutation.query_rows(&cluster)
 }
 
 #[test]
 fn confirm_a_restored_commit_without_a_slot() {
-    assert_eq!(query_commit_kept_without_slot(&[]), Some(json!([[1], [2], [4]])));
+    assert_eq!(query_commit_kept_without_slot(&[]), json!([[1], [2], [4]]));
+}
+
+#[test]
+fn report_an_unknown_outcome_for_a_restored_commit_whose_wal_is_removed() {
+    let settings = ["ALTER SYSTEM SET wal_keep_size = 0", "SELECT pg_reload_conf()"];
+    let removal = ["SELECT pg_switch_wal()", "CHECKPOINT"];
+    assert_eq!(query_commit_kept_without_slot(&[settings, removal, removal].concat()), "outcome_unknown");
 }
 
 #[test]
@@ -285,16 +287,17 @@ fn report_a_lost_commit_below_a_slot_that_was_created_after_the_restore_as_rewou
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
     let copy = create_disk_copy(&database);
-    let lost_parameters = insert_row(&database, 1, 0);
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 2, 4 << 20)).is_some());
+    let lost_mutation = insert_row(&database.server, 1, 0);
+    lost_mutation.get_version(&cluster);
+    assert!(insert_row(&database.server, 2, 4 << 20).query_rows(&cluster).is_array());
     cluster.restart(QUERY, || {
         restore_disk(&mut database, copy);
-        insert_row(&database, 3, 1 << 20);
+        insert_row(&database.server, 3, 1 << 20);
         database.execute("SELECT pg_drop_replication_slot('livejoin')");
         database.execute("SELECT pg_create_logical_replication_slot('livejoin', 'pgoutput')");
     });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 0)), Some(json!([[3], [4]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    assert_eq!(insert_row(&database.server, 4, 0).query_rows(&cluster), json!([[3], [4]]));
+    assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
 }
 
 /// Copies the disk while every process of the server is paused, so that its run continues afterwards.
@@ -312,64 +315,20 @@ fn create_disk_snapshot(database: &Database) -> TestPostgres {
     copy
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum FaultStart {
-    FirstSession,
-    Restore,
-}
-
-/// Restores a disk that has the anchor, and returns `query_rows_after_commit` for a later commit of an unpublished table.
-/// `commit_anchor` inserts row 1, and `rewrite_bytes` applies from `fault_start` on.
-fn query_commit_lost_above_anchor(
-    commit_anchor: fn(&Database),
-    rewrite_bytes: fn(&mut [u8]),
-    fault_start: FaultStart,
-) -> Option<Value> {
+#[test]
+fn report_a_lost_commit_of_an_unpublished_table_as_rewound() {
     let mut database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
-    let faulty_address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
-    let first_address = if fault_start == FaultStart::Restore { database.port.get_address() } else { faulty_address };
-    let target = Arc::new(Mutex::new(first_address));
-    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
-    let mut cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
-    commit_anchor(&database);
-    // A wait of `/v1/status` would request a marker, which replaces the anchor.
-    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
-    let copy = create_disk_snapshot(&database);
-    database.execute("INSERT INTO notes VALUES (1)");
-    let lost_parameters = query_status_parameters(&mut database.server.connect());
-    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
-    assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    insert_row(&database.server, 1, 0).get_version(&cluster);
+    let (copy, lost_mutation) = (create_disk_snapshot(&database), Mutation::create());
+    database.execute(&format!("INSERT INTO notes VALUES (1); {}", lost_mutation.format_sql()));
+    assert_eq!(lost_mutation.query_rows(&cluster), json!([[1]]));
     cluster.restart(QUERY, || {
-        *target.lock().unwrap() = faulty_address;
         restore_disk(&mut database, copy);
-        insert_row(&database, 2, 1 << 20);
+        insert_row(&database.server, 2, 1 << 20);
     });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[1], [2], [3]])));
-    query_rows_after_commit(&cluster, &lost_parameters)
-}
-
-fn commit_local_anchor(database: &Database) {
-    insert_row(database, 1, 0);
-}
-
-#[test]
-fn report_a_lost_commit_above_the_anchor_as_rewound() {
-    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, |_| {}, FaultStart::Restore), None);
-}
-
-#[test]
-fn report_a_lost_commit_above_an_anchor_with_an_old_origin_time_as_rewound() {
-    let commit_anchor = |database: &Database| database.commit_with_origin("-1 hour", "INSERT INTO items VALUES (1, 1)");
-    assert_eq!(query_commit_lost_above_anchor(commit_anchor, |_| {}, FaultStart::Restore), None);
-}
-
-#[test]
-fn report_a_lost_commit_above_the_anchor_as_rewound_without_physical_replication() {
-    for fault_start in [FaultStart::FirstSession, FaultStart::Restore] {
-        let rows =
-            query_commit_lost_above_anchor(commit_local_anchor, corrupt_physical_replication_command, fault_start);
-        assert_eq!(rows, None);
-    }
+    assert_eq!(insert_row(&database.server, 3, 0).query_rows(&cluster), json!([[1], [2], [3]]));
+    assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
 }
 
 /// Replaces the query message of a physical `START_REPLICATION` with a Terminate message. Returns whether it did.
@@ -382,112 +341,78 @@ fn close_physical_replication_connection(bytes: &mut [u8]) -> bool {
 }
 
 #[test]
-fn report_a_lost_commit_above_the_anchor_as_rewound_if_one_connection_is_closed() {
+fn repeat_a_scan_of_the_wal_whose_connection_is_closed() {
     static CLOSED_COUNT: AtomicU32 = AtomicU32::new(0);
-    // The session's probe precedes the first connection that reads the WAL.
     let rewrite_bytes = |bytes: &mut [u8]| {
         if CLOSED_COUNT.load(Ordering::SeqCst) < 2 && close_physical_replication_connection(bytes) {
             CLOSED_COUNT.fetch_add(1, Ordering::SeqCst);
         }
     };
-    assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, FaultStart::Restore), None);
+    assert_eq!(query_commit_lost_before_failover(|_| {}, rewrite_bytes), "rewound");
     assert_eq!(CLOSED_COUNT.load(Ordering::SeqCst), 2);
-}
-
-#[test]
-fn report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_closed() {
-    let rewrite_bytes = |bytes: &mut [u8]| _ = close_physical_replication_connection(bytes);
-    for fault_start in [FaultStart::FirstSession, FaultStart::Restore] {
-        assert_eq!(query_commit_lost_above_anchor(commit_local_anchor, rewrite_bytes, fault_start), None);
-    }
-}
-
-#[test]
-fn report_a_lost_commit_as_rewound_if_the_wal_passes_the_head_while_the_source_connects() {
-    type Callback = Box<dyn FnOnce() + Send>;
-    static WRITE_WAL: Mutex<Option<Callback>> = Mutex::new(None);
-    // The probe of physical replication follows the session's first `IDENTIFY_SYSTEM`.
-    let rewrite_bytes = |bytes: &mut [u8]| {
-        if bytes.windows(8).any(|word| word == b"PHYSICAL") {
-            WRITE_WAL.lock().unwrap().take().into_iter().for_each(|write_wal| write_wal());
-        }
-    };
-    let mut database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
-    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
-    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    commit_local_anchor(&database);
-    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
-    let copy = create_disk_snapshot(&database);
-    database.execute("INSERT INTO notes SELECT generate_series(1, 2000)");
-    let lost_parameters = query_status_parameters(&mut database.server.connect());
-    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
-    cluster.restart(QUERY, || {
-        restore_disk(&mut database, copy);
-        let mut client = database.server.connect();
-        let sql = "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 20)); INSERT INTO items VALUES (2, 1)";
-        *WRITE_WAL.lock().unwrap() = Some(Box::new(move || client.batch_execute(sql).unwrap()));
-    });
-    cluster.wait_until("the source has probed physical replication", || WRITE_WAL.lock().unwrap().is_none());
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[1], [2], [3]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
 }
 
 #[test]
 fn report_a_lost_commit_as_rewound_after_a_commit_whose_origin_is_ahead() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    database.commit_with_origin("1 hour", "SELECT pg_switch_wal(); INSERT INTO items VALUES (1, 1)");
-    let kept_parameters = query_status_parameters(&mut database.server.connect());
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let kept_mutation = Mutation::create();
+    database.commit_with_origin(
+        "1 hour",
+        &format!("SELECT pg_switch_wal(); INSERT INTO items VALUES (1, 1); {}", kept_mutation.format_sql()),
+    );
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
     let mut newer_copy = None;
     cluster.restart(QUERY, || {
         let older_copy = create_disk_snapshot(&database);
-        insert_row(&database, 2, 200_000);
+        insert_row(&database.server, 2, 200_000);
         newer_copy = Some(create_disk_copy(&database));
         restore_disk(&mut database, older_copy);
     });
-    let lost_parameters = insert_row(&database, 3, 0);
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 1 << 20)).is_some());
+    let lost_mutation = insert_row(&database.server, 3, 0);
+    lost_mutation.get_version(&cluster);
+    assert!(insert_row(&database.server, 4, 1 << 20).query_rows(&cluster).is_array());
     cluster.restart(QUERY, || restore_disk(&mut database, newer_copy.unwrap()));
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 5, 0)), Some(json!([[1], [2], [5]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    assert_eq!(insert_row(&database.server, 5, 0).query_rows(&cluster), json!([[1], [2], [5]]));
+    assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
 }
 
 #[test]
 fn confirm_a_commit_with_an_origin_after_a_switchover() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    database.commit_with_origin("-1 second", "INSERT INTO items VALUES (1, 1)");
-    let kept_parameters = query_status_parameters(&mut database.server.connect());
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let kept_mutation = Mutation::create();
+    database
+        .commit_with_origin("-1 second", &format!("INSERT INTO items VALUES (1, 1); {}", kept_mutation.format_sql()));
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
     cluster.restart(QUERY, || {
         let standby = create_disk_copy(&database);
         promote_standby(&mut database, standby);
     });
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
 }
 
 #[test]
 fn confirm_a_streamed_commit_that_is_the_last_of_a_promoted_standby_after_a_checkpoint() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let (mut kept_parameters, mut standby) = (String::new(), None);
+    let (kept_mutation, mut standby) = (Mutation::create(), None);
     cluster.kill_source(|| {
-        database.execute(
+        database.execute(&format!(
             "SELECT pg_switch_wal(), pg_logical_emit_message(true, 'test', repeat(' ', 40000000));
-            INSERT INTO items VALUES (1, 1)",
-        );
-        kept_parameters = query_status_parameters(&mut database.server.connect());
+            INSERT INTO items VALUES (1, 1); {}",
+            kept_mutation.format_sql()
+        ));
         standby = Some(create_disk_snapshot(&database));
     });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 2, 0)), Some(json!([[1], [2]])));
+    assert_eq!(insert_row(&database.server, 2, 0).query_rows(&cluster), json!([[1], [2]]));
     cluster.restart(QUERY, || {
         let standby = standby.unwrap();
         std::fs::remove_dir_all(standby.get_data_directory().join("pg_replslot/livejoin")).unwrap();
         standby.append_settings(&[("wal_keep_size", "0")]);
         promote_standby(&mut database, standby);
     });
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
 }
 
 #[test]
@@ -497,7 +422,7 @@ fn confirm_a_common_commit_after_a_return_to_the_original_primary() {
         let target = Arc::new(Mutex::new(database.port.get_address()));
         let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
         let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
-        let get_version = |primary, id| cluster.wait_for_status(&insert_row(primary, id, 0)).sync_version;
+        let get_version = |primary: &Database, id| insert_row(&primary.server, id, 0).get_version(&cluster);
         let kept_version = get_version(&database, 1);
         let mut standby = create_disk_snapshot(&database);
         let port = ReservedPort::reserve(0).unwrap();
@@ -506,19 +431,23 @@ fn confirm_a_common_commit_after_a_return_to_the_original_primary() {
         standby.run_program("pg_ctl", &["promote"]);
         let promoted = Database { server: standby, port };
         get_version(&database, 2);
+        let timeline = cluster.get_timeline();
         cluster.kill_source(|| *target.lock().unwrap() = promoted.port.get_address());
+        cluster.wait_for_timeline_above(timeline);
         let lost_version = get_version(&promoted, 3);
-        assert_eq!(query_rows_at_version(&cluster, lost_version), Some(json!([[1], [3]])));
-        insert_row(&database, 4, 4 << 20);
+        assert_eq!(query_rows_at_version(&cluster, lost_version), json!([[1], [3]]));
+        insert_row(&database.server, 4, 4 << 20);
         if restarts_original {
             database.server.stop("fast");
             database.server.resume();
         }
+        let timeline = cluster.get_timeline();
         cluster.kill_source(|| *target.lock().unwrap() = database.port.get_address());
-        let expected_rows = Some(json!([[1], [2], [4], [5]]));
+        cluster.wait_for_timeline_above(timeline);
+        let expected_rows = json!([[1], [2], [4], [5]]);
         assert_eq!(query_rows_at_version(&cluster, get_version(&database, 5)), expected_rows);
         assert_eq!(query_rows_at_version(&cluster, kept_version), expected_rows);
-        assert_eq!(query_rows_at_version(&cluster, lost_version), None);
+        assert_eq!(query_rows_at_version(&cluster, lost_version), "rewound");
     }
 }
 
@@ -526,83 +455,14 @@ fn confirm_a_common_commit_after_a_return_to_the_original_primary() {
 fn confirm_a_commit_before_a_restart_if_only_the_publication_causes_a_reload() {
     let database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let kept_mutation = insert_row(&database.server, 1, 0);
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
     cluster.restart(QUERY, || {
         database.server.stop("fast");
         database.server.resume();
         database.execute("DROP PUBLICATION livejoin");
     });
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
-}
-
-#[test]
-fn confirm_a_commit_above_the_anchor_after_a_restart_without_a_reload() {
-    check_restart_without_reload(|_| {});
-}
-
-#[test]
-fn continue_after_a_restart_without_physical_replication() {
-    check_restart_without_reload(corrupt_physical_replication_command);
-}
-
-#[test]
-fn continue_after_a_restart_if_one_scan_of_the_wal_is_closed() {
-    static COMMAND_COUNT: AtomicU32 = AtomicU32::new(0);
-    // The probes of the first two runs precede the first scan.
-    check_restart_without_reload(|bytes| {
-        if bytes.windows(8).any(|word| word == b"PHYSICAL") && COMMAND_COUNT.fetch_add(1, Ordering::SeqCst) == 2 {
-            close_physical_replication_connection(bytes);
-        }
-    });
-}
-
-#[test]
-fn continue_after_a_restart_that_follows_a_large_unpublished_commit_without_physical_replication() {
-    static BLOCKS_MARKERS: AtomicBool = AtomicBool::new(false);
-    let rewrite_bytes = |bytes: &mut [u8]| {
-        corrupt_physical_replication_command(bytes);
-        const MARKER_TEXT: &[u8] = b"pg_logical_emit_message(true, 'livejoin', '')";
-        let index = bytes.windows(MARKER_TEXT.len()).position(|text| text == MARKER_TEXT);
-        if let Some(index) = index.filter(|_| BLOCKS_MARKERS.load(Ordering::SeqCst)) {
-            bytes[index..][..MARKER_TEXT.len()].fill(b' ');
-        }
-    };
-    let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
-    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
-    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    BLOCKS_MARKERS.store(true, Ordering::SeqCst);
-    let mut client = database.server.connect();
-    client.batch_execute("INSERT INTO notes SELECT generate_series(1, 200000)").unwrap();
-    let sent_sql =
-        format!("SELECT count(*) FROM pg_stat_replication WHERE sent_lsn - '0/0' >= {}", query_flush_lsn(&mut client));
-    cluster.wait_until("the commit is sent", || query_integer(&mut client, &sent_sql) > 0);
-    // The source gets the time to apply the commit. A slower one passes too.
-    client.batch_execute("SELECT pg_sleep(0.5)").unwrap();
-    database.server.stop("fast");
-    BLOCKS_MARKERS.store(false, Ordering::SeqCst);
-    database.server.resume();
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
-    assert_eq!(cluster.count_copies(), 1);
-}
-
-#[test]
-fn probe_physical_replication_once_per_run_if_it_gets_no_response() {
-    static PROBE_COUNT: AtomicU32 = AtomicU32::new(0);
-    let block_command = |bytes: &mut [u8]| {
-        if bytes.windows(8).any(|word| word == b"PHYSICAL") {
-            PROBE_COUNT.fetch_add(1, Ordering::SeqCst);
-            loop {
-                std::thread::park();
-            }
-        }
-    };
-    let database = Database::start(SCHEMA);
-    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), block_command);
-    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    database.execute("SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots");
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
-    assert_eq!(PROBE_COUNT.load(Ordering::SeqCst), 1);
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
 }
 
 #[test]
@@ -614,28 +474,30 @@ fn confirm_a_commit_after_the_crash_of_a_backend_that_a_lagging_standby_has() {
     send_signal(&json!({"pid": query_integer(&mut client, "SELECT pg_backend_pid()")}), Signal::KILL);
     cluster.wait_until("PostgreSQL has recovered", || count_starts() > start_count);
     // The second commit follows the marker of the new session.
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)).is_some());
-    let kept_parameters = insert_row(&database, 2, 0);
-    assert!(query_rows_after_commit(&cluster, &kept_parameters).is_some());
+    assert!(insert_row(&database.server, 1, 0).query_rows(&cluster).is_array());
+    let kept_mutation = insert_row(&database.server, 2, 0);
+    assert!(kept_mutation.query_rows(&cluster).is_array());
     let standby = create_disk_snapshot(&database);
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)).is_some());
+    assert!(insert_row(&database.server, 3, 0).query_rows(&cluster).is_array());
     cluster.restart(QUERY, || promote_standby(&mut database, standby));
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1], [2]])));
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1], [2]]));
 }
 
-fn check_restart_without_reload(rewrite_bytes: fn(&mut [u8])) {
+#[test]
+fn continue_after_a_restart_without_physical_replication() {
     let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
-    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let target = Arc::new(Mutex::new(database.port.get_address()));
+    let address = start_rewriting_forwarder(target, corrupt_physical_replication_command);
     let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    for shutdown_mode in ["fast", "immediate"] {
-        database.execute("INSERT INTO notes SELECT generate_series(1, 1000)");
-        let parameters = query_status_parameters(&mut database.server.connect());
-        // A wait of `/v1/status` would request a marker, which replaces the anchor.
+    let mutation = insert_row(&database.server, 1, 0);
+    for (shutdown_mode, row_count) in [("fast", 1000), ("immediate", 1000), ("fast", 200_000)] {
+        database.execute(&format!("INSERT INTO notes SELECT generate_series(1, {row_count})"));
         wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
         database.server.stop(shutdown_mode);
         database.server.resume();
-        assert_eq!(query_rows_after_commit(&cluster, &parameters), Some(json!([])));
+        assert_eq!(mutation.query_rows(&cluster), json!([[1]]));
     }
+    assert_eq!(insert_row(&database.server, 2, 0).query_rows(&cluster), json!([[1], [2]]));
     assert_eq!(cluster.count_copies(), 1);
 }
 
@@ -651,8 +513,8 @@ fn keep_the_proof_of_an_interrupted_reload() {
     let target = Arc::new(Mutex::new(database.port.get_address()));
     let address = start_rewriting_forwarder(target.clone(), rewrite_bytes);
     let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 0);
-    assert!(query_rows_after_commit(&cluster, &kept_parameters).is_some());
+    let kept_mutation = insert_row(&database.server, 1, 0);
+    assert!(kept_mutation.query_rows(&cluster).is_array());
     let target_guard = target.lock().unwrap();
     let standby = create_disk_copy(&database);
     promote_standby(&mut database, standby);
@@ -662,7 +524,7 @@ fn keep_the_proof_of_an_interrupted_reload() {
     REFUSES_WAL.store(true, Ordering::SeqCst);
     database.execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'walsender'");
     transaction.commit();
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    assert_eq!(kept_mutation.query_rows(&cluster), json!([[1]]));
 }
 
 fn wait_for_slot(cluster: &Cluster, database: &Database, lsn: u64) {

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::{query_result_version, sync_to_version, wait_for_result_position};
+use crate::recorder::{check_sync, query_result_version, sync_to_version, wait_for_result_position};
 use crate::script::Script;
 
 const SCHEMA: &str = "
@@ -639,7 +639,7 @@ fn do_not_wait_for_a_table_lock_or_for_a_change_that_awaits_it() {
     script.cluster.wait_until("the change awaits the lock", || query_integer(&mut script.client, waiter_count_sql) > 0);
     script.database.execute("INSERT INTO other.items VALUES (3)");
     let version = Version::new(1, query_flush_lsn(&mut script.client));
-    assert_ne!(sync_to_version(&script.cluster, version)["type"], "rewound");
+    check_sync(&script.cluster, version);
     holder.batch_execute("COMMIT").unwrap();
     thread.join().unwrap().unwrap();
     script.check_results();

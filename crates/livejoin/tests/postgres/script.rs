@@ -7,7 +7,7 @@ use livejoin_test_postgres::postgres::Client;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, get_json};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::{Recorder, Rows, sync_to_version, wait_for_result_position};
+use crate::recorder::{Recorder, Rows, check_sync, wait_for_result_position};
 
 /// The short timeout of `sync_to_version` would be a limit on the speed of a transaction with more WAL.
 const SMALL_TRANSACTION_BYTES_MAX: u64 = 64 << 10;
@@ -65,7 +65,7 @@ impl Script {
         if moves_many_rows || lsn - start_lsn > SMALL_TRANSACTION_BYTES_MAX {
             wait_for_result_position(&self.cluster, lsn);
         }
-        assert_ne!(sync_to_version(&self.cluster, Version::new(timeline, lsn))["type"], "rewound", "{sql}");
+        check_sync(&self.cluster, Version::new(timeline, lsn));
         self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
         assert_eq!((self.cluster.get_timeline(), self.recorder.get_reset_count()), (timeline, reset_count), "{sql}");
         assert_eq!(self.cluster.count_copies(), copy_count, "{sql}");

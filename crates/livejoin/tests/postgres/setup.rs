@@ -237,8 +237,8 @@ fn accept_the_status_token_only_for_the_status() {
         let request = create_http_client().request(method, format!("{url}{path}")).bearer_auth(token);
         block_on(async { request.send().await.unwrap().status().as_u16() })
     };
-    assert_eq!(send_request(Method::GET, "/v1/status?lsn=0/1", STATUS_TOKEN), 200);
-    assert_eq!(send_request(Method::GET, "/v1/status?lsn=0/1", "another-token-for-tests"), 401);
+    assert_eq!(send_request(Method::GET, "/v1/status", STATUS_TOKEN), 200);
+    assert_eq!(send_request(Method::GET, "/v1/status", "another-token-for-tests"), 401);
     assert_eq!(send_request(Method::POST, "/v1/admin/deploy", STATUS_TOKEN), 401);
     assert_eq!(send_request(Method::GET, "/v1/cluster", STATUS_TOKEN), 401);
 }

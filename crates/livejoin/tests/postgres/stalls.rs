@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal, write_query};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
-use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
+use crate::restores::{create_disk_copy, insert_row, promote_standby};
 use crate::script::Script;
 use crate::setup::check_refusal;
 use crate::snapshot_races::OpenTransaction;
@@ -52,11 +52,11 @@ fn reload_the_other_tables_while_one_cannot_be_published() {
     let mut fixture = Fixture::start(ROLE_SQL, "source");
     fixture.database.execute("ALTER PUBLICATION livejoin DROP TABLE notes; INSERT INTO notes VALUES (1, 'a')");
     let standby = create_disk_copy(&fixture.database);
-    let lost_parameters = insert_row(&fixture.database, 7, 0);
-    assert!(query_rows_after_commit(&fixture.cluster, &lost_parameters).is_some());
+    let lost_mutation = insert_row(&fixture.database.server, 7, 0);
+    assert!(lost_mutation.query_rows(&fixture.cluster).is_array());
     promote_standby(&mut fixture.database, standby);
     fixture.check_items_are_live();
-    assert_eq!(query_rows_after_commit(&fixture.cluster, &lost_parameters), None);
+    assert_eq!(lost_mutation.query_rows(&fixture.cluster), "rewound");
 
     fixture.database.execute("UPDATE notes SET name = 'b'");
     fixture.database.execute("ALTER PUBLICATION livejoin ADD TABLE notes");

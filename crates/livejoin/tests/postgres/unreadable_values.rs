@@ -13,7 +13,7 @@ use crate::cluster::{
     Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, create_token,
     send_signal, write_query,
 };
-use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, try_connect};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, try_connect};
 use crate::recorder::{
     Recorder, Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version,
     wait_for_result_position,
@@ -249,17 +249,6 @@ fn convert_every_byte_that_has_a_character() {
         assert_eq!(run_query(&cluster, &mut client, "result"), Ok(vec![vec!["€é".to_owned()]; 2]));
         assert!(run_query(&cluster, &mut client, "notes").unwrap_err().contains("does not convert to UTF-8"));
         assert_eq!(cluster.get_timeline(), 1);
-    }
-}
-
-#[test]
-fn reach_an_insert_position_that_no_commit_has_flushed() {
-    let mut script = Script::start(SCHEMA_SQL, "SELECT id FROM links ORDER BY id", &[]);
-    for setup_sql in ["SELECT pg_switch_wal()", "BEGIN; INSERT INTO links VALUES (3)"] {
-        script.client.batch_execute(setup_sql).unwrap();
-        let lsn = query_text(&mut script.client, "SELECT pg_current_wal_insert_lsn()");
-        let version = script.cluster.wait_for_status(&format!("?lsn={lsn}")).sync_version.unwrap();
-        assert_ne!(sync_to_version(&script.cluster, version)["type"], "rewound");
     }
 }
 

@@ -16,7 +16,7 @@ mod stream;
 mod subtransactions;
 mod table_reader;
 mod target;
-pub(crate) mod wal_proof;
+mod wal_proof;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -31,14 +31,13 @@ use self::link::SourceLink;
 pub(crate) use self::revert_guard::TableStates;
 use self::stream::StreamStart;
 use self::target::Target;
-pub(crate) use self::target::run_probe;
-use self::wal_proof::WalProof;
+use self::target::run_probe;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables};
 use crate::shadowing::ShadowingCheck;
-use crate::source::{CompiledSources, Source, StreamServer};
+use crate::source::{CompiledSources, Source, WalProof};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -79,8 +78,6 @@ struct Retry {
     reload: Option<Reload>,
     /// The run of the last session's server.
     server_start_us: i64,
-    /// Whether that run has accepted physical replication. `None` before the probe.
-    is_wal_readable: Option<bool>,
     /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
     is_proof_postponed: bool,
     /// The end of the WAL when the session connected. Continuity is checked against it alone, since the WAL of a restored
@@ -132,7 +129,6 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
         // The slot of the former run shows nothing about this one.
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
-        retry.is_wal_readable = None;
         retry.shadowing = ShadowingCheck::default();
     }
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
@@ -150,8 +146,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
 }
 
 /// Returns a replication connection to `target`. Before a reload, it first reads the proof while the session has no
-/// other WAL sender, since the server may have only one free. Sets `retry.reload` if a new run may lack WAL above the
-/// anchor.
+/// other WAL sender, since the server may have only one free.
 async fn open_replication(
     link: &SourceLink,
     url: &PostgresUrl,
@@ -168,11 +163,6 @@ async fn open_replication(
     enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
     link.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
-    if retry.is_wal_readable.is_none() {
-        let is_readable = wal_proof::probe_physical_replication(replication, server.timeline, flush_lsn).await;
-        retry.is_wal_readable = Some(is_readable);
-        replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
-    }
     retry.is_proof_postponed = false;
     let (followed_server, resume_point) =
         link.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
@@ -181,38 +171,19 @@ async fn open_replication(
     };
     let switch_lsn = continuity::read_switch_lsn(&mut replication, old.timeline, server.timeline).await?;
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: None };
-    let anchor = resume_point.as_ref().map(|point| point.anchor);
-    let can_resume = continuity::check_continuity(&upstream, followed_server, resume_point).is_ok();
-    let (timeline, end_lsn) = switch_lsn.map_or((server.timeline, flush_lsn), |lsn| (old.timeline, lsn));
-    let (commits, is_run_known) = link
-        .call(move |ingest| (ingest.list_commits_to_prove(server_start_us, end_lsn), ingest.is_run_known()))
-        .await?;
-    // An upgrade reloads if the queries have changed, which only their compilation shows.
-    let is_resumable = can_resume && retry.reload.is_none() && is_run_known;
-    let head_lsn = wal_proof::get_wal_end_lsn(followed_server.map_or(0, |it| it.head_lsn));
-    let lagging_anchor = anchor
-        .filter(|_| can_resume && retry.reload.is_none())
-        .filter(|anchor| wal_proof::needs_check_above_anchor(*anchor, head_lsn, is_run_known, server_start_us));
-    if commits.is_empty() || is_resumable && lagging_anchor.is_none() {
-        retry.is_proof_postponed = !commits.is_empty() && retry.is_wal_readable == Some(true);
-        return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
+    let continuity_reload = continuity::check_continuity(&upstream, followed_server, resume_point).err();
+    let reload = continuity_reload.into_iter().chain(retry.reload.clone()).min_by_key(|reload| reload.surviving_lsn);
+    let is_resumable = reload.is_none();
+    let anchors = link.call(move |ingest| ingest.list_anchors_to_prove(reload.as_ref())).await?;
+    let mut proof = WalProof::new(switch_lsn, flush_lsn);
+    if is_resumable || anchors.is_empty() {
+        retry.is_proof_postponed = !anchors.is_empty();
+        return Ok((replication, proof));
     }
     drop(replication);
-    if let Some(anchor) = lagging_anchor {
-        retry.reload = if !is_run_known || link.call(move |ingest| ingest.is_commit_of_current_run(&anchor)).await? {
-            wal_proof::find_loss_above_anchor(url, target, timeline, anchor, head_lsn).await?
-        } else {
-            Some(Reload::new("the server has restarted again before the log had a commit of its previous run"))
-        };
-        if is_resumable && retry.reload.is_none() {
-            retry.is_proof_postponed = true;
-            return Ok((wal_proof::wait_for_wal_sender(url, target, application_name).await?, WalProof::default()));
-        }
-    }
-    let (proven_lsn, last_commit) = wal_proof::read_proven_lsn(url, target, timeline, &commits, end_lsn).await?;
-    let replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
-    let is_same_run = switch_lsn.is_none() && proven_lsn == flush_lsn;
-    Ok((replication, WalProof { switch_lsn, proven_lsn, last_commit, is_same_run }))
+    let timeline = if switch_lsn.is_some() { old.timeline } else { server.timeline };
+    wal_proof::search_anchors(url, target, timeline, &anchors, &mut proof).await?;
+    Ok((wal_proof::wait_for_wal_sender(url, target, application_name).await?, proof))
 }
 
 /// Reloads if it must, and follows the stream.
@@ -233,7 +204,7 @@ async fn replicate_tables(
     let (compiled, guard) =
         compile_sources(&mut session.control, config, &sources, &schema, table_states, &mut retry.shadowing).await?;
 
-    let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
+    let (server, _) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
     let switch_lsn = wal_proof.switch_lsn;
@@ -287,7 +258,6 @@ async fn replicate_tables(
     }
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
-    let server = StreamServer { identity: server, flush_lsn, is_wal_readable: retry.is_wal_readable == Some(true) };
     link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
     let backfills = Backfills { link, config, target, stream_lock: &stream_lock };

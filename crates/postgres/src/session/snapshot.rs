@@ -13,13 +13,12 @@ use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
 use super::stream::{read_xid_snapshot, wait_for_visibility};
 use super::table_reader::{TableReader, check_copied_tables};
-use super::wal_proof::WalProof;
 use crate::connection::{format_id_array, get_lsn};
 use crate::error::{Reload, Result, SourceError};
 use crate::generated::KnownExpressions;
 use crate::mapping::{Mapping, TableMapping};
 use crate::setup::{LOCK_NOT_AVAILABLE, publish_tables};
-use crate::source::{ServerIdentity, Sources};
+use crate::source::{ServerIdentity, Sources, WalProof};
 
 /// Each fetch is staged at a position of its own, below the snapshot's LSN. This much WAL before the snapshot
 /// provides the positions for about 20 billion rows, however soon after the fork it is taken.

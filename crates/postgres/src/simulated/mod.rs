@@ -70,10 +70,7 @@ pub trait ServerConnection {
     fn is_open(&self) -> bool;
 
     fn get_server_state(&self) -> ServerState;
-    /// Returns where the WAL of the run that wrote the commit ends, or 0 if the server lacks that commit.
-    fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64;
-    /// Returns the last commit that ends at or below `lsn`.
-    fn find_last_commit(&self, lsn: u64) -> Commit;
+    fn has_commit(&self, commit: Commit) -> bool;
     /// Returns what `catalog.sql` does.
     fn read_catalog(&self) -> serde_json::Value;
     /// Returns the visible rows of a table, with the text of each column in order.

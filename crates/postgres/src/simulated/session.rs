@@ -10,14 +10,14 @@ use rand::rngs::StdRng;
 
 use super::copies::{Backfills, TableCopy};
 use super::{ServerConnection, ServerState, SessionEvent};
+use crate::catalog::Catalog;
 use crate::decoder::Proof;
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::session::TableStates;
 use crate::session::continuity::{Upstream, check_continuity};
-use crate::session::wal_proof::{CommitSearch, WalProof};
 use crate::setup::SlotName;
-use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, StreamServer};
+use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, WalProof};
 use crate::tables::CatalogCheck;
 
 #[derive(Default)]
@@ -135,7 +135,9 @@ impl Step<'_, '_> {
     }
 
     fn build_mapping(&self, source: &ApplicationSource, previous: &Schema) -> Arc<Mapping> {
-        let catalog = serde_json::from_value(self.connection.read_catalog()).expect("the modeled catalog is valid");
+        let mut catalog: Catalog =
+            serde_json::from_value(self.connection.read_catalog()).expect("the modeled catalog is valid");
+        Arc::make_mut(&mut catalog.settings.settings).is_from_database = true;
         Arc::new(Mapping::build(catalog, source, previous).expect("the simulated application compiles"))
     }
 
@@ -172,22 +174,21 @@ impl Step<'_, '_> {
                 {
                     sources.current = source;
                 }
-                let step = ReloadStep::Fork(reload, self.read_wal_proof(&state, switch_lsn));
+                let proof =
+                    followed_server.map(|_| self.read_wal_proof(&reload, WalProof::new(switch_lsn, state.flush_lsn)));
+                let step = ReloadStep::Fork(reload, proof.unwrap_or_default());
                 Ok(Phase::PreparingReload { step, sources, has_slot: slot_lsn.is_some() })
             }
         }
     }
 
-    fn read_wal_proof(&self, state: &ServerState, switch_lsn: Option<u64>) -> WalProof {
-        let end_lsn = switch_lsn.unwrap_or(state.flush_lsn);
-        let mut search = CommitSearch::new(end_lsn);
-        let mut commits = self.ingest.list_commits_to_prove(state.server_start_us, end_lsn).into_iter();
-        let proof = commits.find_map(|it| {
-            let run_end_lsn = self.connection.find_run_end(it.commit.end_lsn, it.commit.time_us);
-            Some((search.add_result(it, run_end_lsn)?, self.connection.find_last_commit(run_end_lsn.min(end_lsn))))
-        });
-        let (proven_lsn, last_commit) = proof.unzip();
-        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0), last_commit, is_same_run: false }
+    fn read_wal_proof(&self, reload: &Reload, mut proof: WalProof) -> WalProof {
+        for anchor in self.ingest.list_anchors_to_prove(Some(reload)) {
+            if proof.is_undecided(&anchor) {
+                proof.add_result(&anchor, self.connection.has_commit(anchor.commit));
+            }
+        }
+        proof
     }
 
     fn prepare_reload(&mut self, step: ReloadStep, sources: Sources, has_slot: bool) -> Result<Phase> {
@@ -250,9 +251,7 @@ impl Step<'_, '_> {
         if let Some(point) = self.ingest.get_resume_point() {
             self.connection.report_event(SessionEvent::StreamStarted { head, lsn_offset: point.snapshot.lsn_offset });
         }
-        let flush_lsn = self.connection.get_server_state().flush_lsn;
-        let server = StreamServer { identity: self.get_server(), flush_lsn, is_wal_readable: true };
-        self.ingest.start_stream(sources, server, proof);
+        self.ingest.start_stream(sources, self.get_server(), proof);
         if !self.connection.start_replication(start_lsn) {
             return Err(create_error("the slot is missing or in use"));
         }

@@ -9,7 +9,7 @@ use livejoin_cluster::Environment;
 use livejoin_data::Schema;
 use livejoin_progress::Version;
 use livejoin_sql::Application;
-use livejoin_writer::{LogWriter, Replica, UpstreamProgress, WritePressure};
+use livejoin_writer::{LogWriter, MutationId, MutationIds, Replica, UpstreamProgress, WritePressure};
 use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +17,7 @@ use super::SourceConfig;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow};
 use super::cleanup::Cleanup;
 use super::deployment::Deployment;
-use super::history::{FollowedServer, PendingReload};
+use super::history::PastAnchors;
 use super::migration::CompiledSources;
 use super::observations::{Observation, Observations};
 use super::origin_rows::OriginRows;
@@ -58,6 +58,8 @@ pub(super) struct Active {
     pub is_origin_changed: bool,
     /// The newest commit in the log, durable or not.
     pub anchor: Option<Commit>,
+    pub past_anchors: PastAnchors,
+    mutation_ids: MutationIds,
     /// Whether the log has forked for the current reload.
     pub has_forked: bool,
     pub last_error: Option<String>,
@@ -82,7 +84,6 @@ pub(super) struct Active {
 pub(super) struct Stream {
     decoder: Decoder,
     pub tables: Tables,
-    server: StreamServer,
     /// Set until the first commit, which proves that the server has the log's history.
     pending_server: Option<ServerIdentity>,
     /// The anchors that are not yet durable, as positions and start LSNs. At most one per batch.
@@ -94,14 +95,12 @@ pub(super) struct Stream {
     suspended_batch: Option<Batch>,
 }
 
-/// The server of one replication session.
+/// The server whose rows the log has.
 #[derive(Clone, Copy)]
-pub(crate) struct StreamServer {
+pub(crate) struct FollowedServer {
     pub identity: ServerIdentity,
-    /// Read before the session's first marker. The WAL from here on is from the session's run, without a restart.
-    pub flush_lsn: u64,
-    /// Whether it accepts physical replication.
-    pub is_wal_readable: bool,
+    /// The LSN of the newest position that came from it.
+    pub head_lsn: u64,
 }
 
 /// The messages that one record covers at least.
@@ -144,7 +143,7 @@ pub(crate) struct Feedback {
 
 impl Active {
     /// Reads the checkpoint from `replica`, which is at `head`.
-    pub fn restore(replica: &Replica, head: Version, deployment: Deployment) -> Self {
+    pub fn restore(replica: &Replica, head: Version, deployment: Deployment, now: Instant) -> Self {
         let store = replica.get_store();
         let origin_rows = OriginRows::read(store);
         let origin = origin_rows.decode_origin();
@@ -158,6 +157,8 @@ impl Active {
             origin,
             is_origin_changed: false,
             anchor: Cursor::read_row(store).and_then(|cursor| cursor.get_anchor(head)),
+            past_anchors: PastAnchors::read_rows(store),
+            mutation_ids: MutationIds::new(now),
             has_forked: false,
             last_error: None,
             deployment,
@@ -193,7 +194,8 @@ impl Active {
         self.is_marker_requested = true;
     }
 
-    pub fn apply_log_progress(&mut self, writer: &LogWriter) {
+    pub fn apply_log_progress(&mut self, writer: &LogWriter, now: Instant) {
+        self.mutation_ids.observe_commits(writer.get_committed_state().head.version, now);
         let Some(stream) = &mut self.stream else { return };
         let committed_position = writer.get_committed_state().head.version.position;
         while let Some((_, lsn)) = stream.pending_anchors.pop_front_if(|(position, _)| *position <= committed_position)
@@ -302,15 +304,17 @@ impl Ingest<'_> {
         Some(ResumePoint { snapshot: self.active.origin.snapshot.clone()?, anchor: self.active.anchor? })
     }
 
-    /// Returns `None` before the first snapshot.
+    /// Returns `None` before the first snapshot, and during a reload.
     pub fn get_followed_server(&self) -> Option<FollowedServer> {
-        let (origin, position) = (&self.active.origin, self.writer.get_version().position);
-        let reload = origin.snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, position));
-        Some(reload.or(origin.history.reload)?.server)
+        let snapshot = self.active.origin.snapshot.as_ref()?;
+        Some(FollowedServer {
+            identity: snapshot.server,
+            head_lsn: self.writer.get_version().position - snapshot.lsn_offset,
+        })
     }
 
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
-    pub fn start_stream(&mut self, sources: CompiledSources, server: StreamServer, proof: Option<Proof>) {
+    pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
         let mappings = self.accept_sources(sources);
         let snapshot = self.active.get_snapshot_mut();
         if snapshot.publication_id.is_none() {
@@ -326,8 +330,7 @@ impl Ingest<'_> {
         self.active.stream = Some(Stream {
             decoder: Decoder::new(proof),
             tables: Tables::new(self.replica, mappings, revisions, bytes_max),
-            server,
-            pending_server: Some(server.identity),
+            pending_server: Some(server),
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
             observations: Observations::new(self.environment.get_time()),
@@ -509,7 +512,7 @@ impl Ingest<'_> {
             Event::Relation { relation_id, columns } => tables.describe_relation(relation_id, columns),
             Event::Change(writer, change) => tables.apply_change(self.replica, writer, change),
             Event::Abort(aborted) => tables.abort_transaction(self.replica, aborted),
-            Event::Commit { commit, kind } => self.add_commit(commit, kind)?,
+            Event::Commit { commit, kind, mutation_ids } => self.add_commit(commit, kind, &mutation_ids)?,
             Event::Progress(lsn) => *progress_lsn = lsn.max(*progress_lsn),
         }
         Ok(())
@@ -518,11 +521,14 @@ impl Ingest<'_> {
     fn finish_batch(&mut self, &Batch { old_version, old_anchor, progress_lsn, .. }: &Batch) {
         let progress_position = progress_lsn + self.active.get_snapshot_mut().lsn_offset;
         let has_background_capacity = self.has_background_capacity();
-        let tables = &mut self.active.get_stream_mut().tables;
+        let has_anchor = self.active.anchor.is_some();
+        let stream = self.active.get_stream_mut();
         // Until a due deploy, the log's queries may read rows that are no longer exact.
-        if !tables.is_deploy_due() && progress_position > self.writer.get_version().position {
-            self.apply_progress(progress_position);
+        let can_advance = has_anchor && stream.is_adopted() && !stream.tables.is_deploy_due();
+        if can_advance && progress_position > self.writer.get_version().position {
+            self.writer.add_commit(progress_position);
         }
+        self.active.past_anchors.finish_batch();
         let version = self.writer.get_version();
         if version > old_version {
             if has_background_capacity {
@@ -539,22 +545,6 @@ impl Ingest<'_> {
         self.update_observations();
     }
 
-    /// Returns whether the WAL between the anchor and a higher head can be proven after a restore. That needs physical
-    /// replication, and no restart in that WAL.
-    fn can_pass_anchor(&mut self) -> bool {
-        let server = self.active.get_stream_mut().server;
-        server.is_wal_readable && self.active.anchor.is_some_and(|anchor| anchor.start_lsn >= server.flush_lsn)
-    }
-
-    /// Advances the log to the `position` of a keepalive if `can_pass_anchor`. Otherwise a marker advances it.
-    fn apply_progress(&mut self, position: u64) {
-        if self.can_pass_anchor() {
-            self.writer.add_commit(position);
-        } else if !self.active.get_stream_mut().server.is_wal_readable {
-            self.active.request_marker();
-        }
-    }
-
     fn add_staged_rows(&mut self) {
         let (started_at, bytes_target) = (self.environment.get_time(), self.active.staging_size.get_size());
         let has_work = self.has_routing_work() || self.active.get_stream_mut().tables.needs_commit();
@@ -565,8 +555,10 @@ impl Ingest<'_> {
         }
     }
 
-    fn add_commit(&mut self, commit: Commit, mut kind: CommitKind) -> Result<(), Reload> {
+    fn add_commit(&mut self, commit: Commit, mut kind: CommitKind, mutation_ids: &[MutationId]) -> Result<(), Reload> {
         kind.has_rows &= !self.active.get_stream_mut().tables.is_ineffective(commit.transaction_id);
+        // An id is a row of the log, so the anchor has to prove its commit too.
+        kind.has_rows |= !mutation_ids.is_empty();
         let position = commit.end_lsn + self.active.get_snapshot_mut().lsn_offset;
         let head_position = self.writer.get_version().position;
         if !kind.has_rows && position <= head_position {
@@ -577,8 +569,8 @@ impl Ingest<'_> {
             let message = format!("a commit starts at {}, which the log has passed", format_lsn(commit.start_lsn));
             return Err(Reload { message, surviving_lsn: self.active.anchor.map_or(0, |anchor| anchor.end_lsn) });
         }
-        if kind.is_streamed && !kind.has_rows && !self.can_pass_anchor() {
-            // It cannot become the anchor, and has no writes to apply. The next commit covers its LSN.
+        if kind.is_streamed && !kind.has_rows && !self.active.get_stream_mut().is_adopted() {
+            // It cannot become the session's first anchor, and has no writes to apply. The next commit covers its LSN.
             let xid = commit.transaction_id;
             let tables = &mut self.active.get_stream_mut().tables;
             tables.abort_transaction(self.replica, TransactionId { xid, subtransaction_xid: xid });
@@ -587,16 +579,9 @@ impl Ingest<'_> {
         }
         if let Some(server) = self.active.get_stream_mut().pending_server.take() {
             self.active.get_snapshot_mut().server = server;
-            let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
-            if let Some(anchor) = self.active.anchor {
-                self.active.origin.history.sample_last_commit_of_run(anchor, self.active.server_start_us);
-            }
-            self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
+            self.active.origin.history.server_start_us = self.active.server_start_us;
             self.active.is_origin_changed = true;
         }
-        let run_lsn = self.active.get_stream_mut().server.flush_lsn;
-        self.active.is_origin_changed |=
-            self.active.origin.history.sample_commit(commit, kind.may_have_origin, run_lsn);
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
@@ -604,10 +589,16 @@ impl Ingest<'_> {
         }
         self.writer.add_commit(position);
         self.write_commit_time(&commit, kind);
+        let (version, now) = (self.writer.get_version(), self.environment.get_time());
+        self.active.mutation_ids.add_commit(self.replica, version, mutation_ids, now, |stream, change| {
+            self.writer.add_change(stream, change);
+        });
         self.active.get_stream_mut().tables.start_commit(&commit);
         self.metrics.transactions.inc();
-        if kind.has_rows || !kind.is_streamed {
-            self.active.anchor = Some(commit);
+        if (kind.has_rows || !kind.is_streamed)
+            && let Some(anchor) = self.active.anchor.replace(commit)
+        {
+            self.active.past_anchors.write_anchor(self.writer, anchor, Version::new(version.timeline, head_position));
         }
         // Every new session replays the anchor, which should be small.
         self.active.is_marker_requested |= kind.is_streamed;

@@ -37,9 +37,9 @@ use self::cleanup::Cleanup;
 use self::deployment::Deployment;
 pub(crate) use self::deployment::{DeployError, Sources};
 use self::handover::Handover;
-pub(crate) use self::history::{FollowedServer, LsnOutcome, LsnRequest, PrimaryProbe, SampledCommit};
+pub(crate) use self::history::{PastAnchor, WalProof};
 use self::ingest::Active;
-pub(crate) use self::ingest::{Ingest, ResumePoint, StreamServer};
+pub(crate) use self::ingest::{FollowedServer, Ingest, ResumePoint};
 pub(crate) use self::migration::{BackfillStart, CompiledSources, CopyState};
 pub(crate) use self::observations::Observation;
 use crate::metrics::SourceMetrics;
@@ -189,7 +189,12 @@ impl Source {
                     self.generation += 1;
                     let application = self.node.replica.get_application().map(AsRef::as_ref);
                     let deployment = Deployment::restore(application, &self.config.directory);
-                    self.active = Some(Active::restore(&self.node.replica, self.node.writer.get_version(), deployment));
+                    self.active = Some(Active::restore(
+                        &self.node.replica,
+                        self.node.writer.get_version(),
+                        deployment,
+                        environment.get_time(),
+                    ));
                 }
                 NodeEvent::Deactivated { .. } => {
                     self.active = None;
@@ -206,9 +211,9 @@ impl Source {
         }
     }
 
-    fn poll_active(&mut self) {
+    fn poll_active(&mut self, now: Instant) {
         let Some(active) = &mut self.active else { return };
-        active.apply_log_progress(&self.node.writer);
+        active.apply_log_progress(&self.node.writer, now);
         let state = self.node.writer.get_committed_state();
         self.node.replica.trim_undo_log(state.head.version.position);
         // A fork in flight may be refused, which discards all later records.
@@ -287,7 +292,7 @@ impl Node for Source {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
-        self.poll_active();
+        self.poll_active(environment.get_time());
         self.handle_node_events(environment);
         self.poll_handover(environment);
         let deadlines = [

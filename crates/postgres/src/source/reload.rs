@@ -6,11 +6,10 @@
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Change, Schema, StreamId, TableId};
+use livejoin_data::{Change, ProvenLoss, Schema, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
 use livejoin_writer::BUILT_IN_TABLES;
@@ -18,14 +17,12 @@ use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::deployment::DeployId;
-use super::history::{PendingReload, SampledCommit};
+use super::history::{PastAnchor, WalProof};
 use super::ingest::Ingest;
-use crate::decoder::Commit;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::revision::TableRevision;
 use crate::session::TableStates;
-use crate::session::wal_proof::WalProof;
 use crate::setup::SlotName;
 use crate::tables::CopiedRow;
 
@@ -34,21 +31,37 @@ impl Ingest<'_> {
     pub fn start_reload(&mut self, reload: &Reload, proof: WalProof) {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
-        let pending = &mut self.active.origin.history.reload;
-        *pending = snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, head.position)).or(*pending);
-        let fork_lsn = self.active.origin.history.compare_run(self.active.server_start_us, reload.surviving_lsn, proof);
-        self.active.anchor = None;
+        let mut schema = self.get_deployed_schema();
+        // The first attempt of an interrupted reload has stored what `reload` shows.
+        let may_lack_commits = self.is_new_run() || snapshot.is_some() && reload.suggests_loss();
+        if may_lack_commits {
+            self.record_proof(&mut schema, snapshot.as_ref(), proof);
+        }
+        self.active.origin.history.server_start_us = self.active.server_start_us;
+        if let Some(anchor) = self.active.anchor.take() {
+            self.active.past_anchors.add_anchor(anchor, head);
+        }
         self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
-        if std::mem::replace(&mut self.active.has_forked, true) || self.replica.get_application().is_none() {
-            return;
-        }
+        let has_forked = std::mem::replace(&mut self.active.has_forked, true);
+        let Some(deployed) = self.replica.get_application().cloned() else { return };
         let position = snapshot.as_ref().map_or(head.position, |snapshot| {
-            fork_lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position).min(head.position)
+            let estimated_position = reload.surviving_lsn.saturating_add(snapshot.lsn_offset);
+            estimated_position.max(proof.surviving_position).max(snapshot.position).min(head.position)
         });
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
-            self.mark_all_tables_waiting(head.position + 1);
+            schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
+            let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
+            self.deploy_application(application.expect("the queries were split before"), head.position + 1);
+        } else if may_lack_commits {
+            // Gateways need the proof as soon as they know the fork. The files of a pending deploy are not stored yet.
+            let application = deployed.replace_schema(schema);
+            self.writer.add_deploy(self.environment, head.position + 1, application.encode().into());
+            self.replica.extend_application(Arc::new(application));
+        }
+        if has_forked {
+            return;
         }
         let fork = Version::new(self.writer.get_next_timeline(), position);
         tracing::warn!(cause = reload.message, from = %head, to = %fork, "forking the log for a reload");
@@ -59,37 +72,31 @@ impl Ingest<'_> {
         }
     }
 
-    /// Returns the commits by which to recognize the log's history in the WAL of the run `server_start_us`, up to
-    /// `end_lsn` and the newest first. Returns none if no proof is needed.
-    pub fn list_commits_to_prove(&self, server_start_us: i64, end_lsn: u64) -> Vec<SampledCommit> {
-        if !self.active.origin.history.needs_wal_proof(server_start_us) {
+    fn is_new_run(&self) -> bool {
+        self.active.origin.history.server_start_us != self.active.server_start_us
+    }
+
+    /// Returns the anchors to look for in the server's WAL before `reload`, the newest first. A server that has not restarted
+    /// needs no proof, unless `reload` suggests a loss.
+    pub fn list_anchors_to_prove(&self, reload: Option<&Reload>) -> Vec<PastAnchor> {
+        if !self.is_new_run() && !reload.is_some_and(Reload::suggests_loss) {
             return Vec::new();
         }
-        let samples = &self.active.origin.history.sampled_commits;
-        let is_unsampled = |anchor: &Commit| samples.iter().all(|it| it.commit != *anchor);
-        let anchor = self.active.anchor.filter(is_unsampled).map(SampledCommit::new);
-        let mut commits = Vec::from_iter(samples.iter().copied().chain(anchor));
-        commits.retain(|it| it.commit.end_lsn <= end_lsn);
-        commits.sort_by_key(|it| Reverse(it.commit.end_lsn));
-        commits
+        self.active.past_anchors.list_anchors(self.writer, self.replica, self.active.anchor)
     }
 
-    /// Returns false if the log may have followed the WAL from `commit` into a later run.
-    pub fn is_commit_of_current_run(&self, commit: &Commit) -> bool {
-        self.active.origin.history.is_commit_of_current_run(commit)
-    }
-
-    /// Returns false for a checkpoint of format 2.
-    pub fn is_run_known(&self) -> bool {
-        self.active.origin.history.is_run_known()
-    }
-
-    fn mark_all_tables_waiting(&mut self, position: u64) {
-        let deployed = self.replica.get_application().expect("the log has a snapshot");
-        let mut schema = Schema::clone(deployed.get_schema());
-        schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
-        let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
-        self.deploy_application(application.expect("the queries were split before"), position);
+    /// Marks the versions that `proof` does not show to have survived, and among them those that it shows to be lost.
+    fn record_proof(&self, schema: &mut Schema, snapshot: Option<&Snapshot>, proof: WalProof) {
+        let head = self.writer.get_version();
+        schema.upstream_forks.retain(|_, position| *position < proof.surviving_position);
+        schema.upstream_forks.entry(head.timeline + 1).or_insert(proof.surviving_position);
+        // Only the positions that a stream has added to its snapshot are LSNs. An earlier loss becomes unknown, since this
+        // server may be the one that had those commits.
+        let snapshot = snapshot.filter(|_| self.active.anchor.is_some() && proof.surviving_position < head.position);
+        schema.proven_loss = snapshot.zip(proof.divergence_lsn).map(|(snapshot, lsn)| ProvenLoss {
+            timeline: head.timeline,
+            position: (lsn + snapshot.lsn_offset).max(snapshot.position),
+        });
     }
 
     /// Makes a reload copy the tables of the pending deploy `id`. Returns false if it is no longer pending, or if
@@ -117,6 +124,7 @@ impl Ingest<'_> {
         self.active.origin.slot_name = Some(name.as_str().to_owned());
         self.active.is_origin_changed = true;
         self.write_origin();
+        self.active.past_anchors.rewrite_rows(self.writer);
     }
 
     fn write_origin(&mut self) {
@@ -181,33 +189,35 @@ impl Ingest<'_> {
         }
     }
 
-    /// Returns the `Schema::upstream_forks` of the snapshot at `lsn`.
-    fn record_lost_commits(&mut self, lsn: u64) -> BTreeMap<u32, u64> {
-        let mut upstream_forks = self.get_deployed_schema().upstream_forks;
-        let (server_start_us, unix_time_us) = (self.active.server_start_us, self.environment.get_unix_time_us());
-        let Some(surviving_position) = self.active.origin.history.finish_reload(server_start_us, lsn, unix_time_us)
-        else {
-            return upstream_forks;
-        };
-        // The versions since such a fork show lost commits too, so the snapshot cannot share their timeline.
-        let last_fork = self.writer.get_committed_state().timelines.get_forks().last();
-        if last_fork.is_some_and(|fork| fork.position > surviving_position) {
+    /// The versions since a fork above the proven position may show lost commits, so the snapshot cannot share their
+    /// timeline. Returns its `Schema::upstream_forks`.
+    fn end_unproven_timeline(&mut self) -> BTreeMap<u32, u64> {
+        let Schema { mut upstream_forks, complete_position, .. } = self.get_deployed_schema();
+        let forks = self.writer.get_committed_state().timelines.get_forks();
+        // No fork goes below a snapshot, so this one started the timeline of the replaced snapshot.
+        let snapshot_fork = forks.iter().rfind(|fork| fork.position < complete_position).unwrap_or(&Version::INITIAL);
+        let proven_positions = upstream_forks.range(snapshot_fork.timeline + 1..).map(|(_, position)| *position);
+        if let Some(surviving_position) = proven_positions.min()
+            && forks.last().is_some_and(|fork| fork.position > surviving_position)
+        {
             let fork = Version::new(self.writer.get_next_timeline(), self.writer.get_version().position);
             self.writer.add_fork(self.environment, fork);
+            upstream_forks.insert(self.writer.get_version().timeline, surviving_position);
         }
-        upstream_forks.insert(self.writer.get_version().timeline, surviving_position);
         upstream_forks
     }
 
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
-        let upstream_forks = self.record_lost_commits(lsn);
+        let upstream_forks = self.end_unproven_timeline();
+        let proven_loss = self.get_deployed_schema().proven_loss;
         let Version { timeline, position: staged_position } = self.writer.get_version();
         let position = lsn.max(staged_position + 1);
         let lsn_offset = position - lsn;
         tracing::info!(timeline, position, lsn_offset, lsn = format_lsn(lsn), "the snapshot is complete");
         let staged_schema = self.replica.get_router().get_schema().clone();
-        let mut schema = Schema { complete_position: position, upstream_forks, ..Schema::clone(&staged_schema) };
+        let mut schema =
+            Schema { complete_position: position, upstream_forks, proven_loss, ..Schema::clone(&staged_schema) };
         for table in &mut schema.tables {
             let revision = self.active.origin.revisions.get(&table.id);
             let unreplicated = mapping.find_table(&table.name).filter(|_| revision.is_none());

@@ -267,6 +267,7 @@ impl Tables {
         let has_new_table = schema.tables.iter().any(|table| deployed_schema.get_table(table.id).is_none());
         schema.complete_position = if has_new_table { position } else { deployed_schema.complete_position };
         schema.upstream_forks.clone_from(&deployed_schema.upstream_forks);
+        schema.proven_loss = deployed_schema.proven_loss;
         let old_schema =
             Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) };
         let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();

@@ -79,6 +79,7 @@ fn check_answer(rules: &Rules<'_>, query: &PendingQuery, mut answer: Value) {
 fn check_error(rules: &Rules<'_>, view: View, minimum_version: Version, error: &ClientError) {
     match error.code.as_str() {
         error_code::UNAVAILABLE => {}
+        error_code::OUTCOME_UNKNOWN => rules.check_unknown_outcome(minimum_version),
         error_code::REWOUND => rules.check_rewound(minimum_version),
         // The gateway resolves the name at once, in the application that it has.
         error_code::UNKNOWN_QUERY => rules.check_error(view, Version::INITIAL, &error.code),

@@ -143,12 +143,21 @@ impl Rules<'_> {
         );
     }
 
+    pub fn check_unknown_outcome(&self, version: Version) {
+        assert!(self.history.is_postgres, "unjustified error: the log proves the outcome of {version}");
+        let has_fork = self.history.list_records_from(Version::new(version.timeline + 1, 0)).next().is_some();
+        let has_cause = has_fork || !self.history.divergence_lsns.is_empty();
+        assert!(has_cause, "unjustified error: the outcome of {version} is unknown without a reload or a loss of WAL");
+    }
+
     pub fn check_rewound(&self, version: Version) {
+        if self.history.is_postgres {
+            let is_lost = self.history.is_lost_upstream(version);
+            return assert!(is_lost, "unjustified error: {version} was reported as rewound, but PostgreSQL has it");
+        }
         let mut later_timelines = self.history.list_records_from(Version::new(version.timeline + 1, 0));
-        let is_discarded = later_timelines.any(|record| {
-            record.is_fork && record.point.version.position < version.position
-                || self.history.is_lost_by_reload(version, record)
-        });
+        let is_discarded =
+            later_timelines.any(|record| record.is_fork && record.point.version.position < version.position);
         let mut records = self.history.records.iter().enumerate();
         let is_lost = records.any(|(id, record)| {
             let is_next = record.previous.is_some_and(|id| self.history.records[id].point.version < version);

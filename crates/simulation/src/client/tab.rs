@@ -216,7 +216,12 @@ impl Tab {
         let reset_differences = (self.user_id as u64 + self.statistics.connection_count).is_multiple_of(2);
         let is_suspension_turn = (self.user_id as u64 + self.statistics.connection_count / 2).is_multiple_of(2);
         let suspension = self.accepts_suspension.unwrap_or(is_suspension_turn);
-        self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id), reset_differences, suspension }];
+        self.outbox = vec![ClientMessage::Hello {
+            token: sign_token(self.user_id),
+            reset_differences,
+            suspension,
+            outcome_unknown: true,
+        }];
         self.request_subscriptions(0);
         self.send_messages(cluster);
     }
@@ -261,6 +266,10 @@ impl Tab {
                 let is_ordered = if has_active { Some(version) == old_version } else { Some(version) >= old_version };
                 assert!(is_ordered, "version order: subscribed at {version} follows {old_version:?}");
                 self.apply_results(rules, version, &results, true);
+            }
+            ServerMessage::OutcomeUnknown { version } => {
+                rules.check_unknown_outcome(version);
+                connection.syncs.remove(&version);
             }
             ServerMessage::Rewound { version } => {
                 rules.check_rewound(version);

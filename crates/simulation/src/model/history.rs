@@ -75,6 +75,8 @@ pub struct History {
     pub is_postgres: bool,
     /// When the simulated primary acknowledged each version that was above all earlier ones.
     acknowledgements: Vec<(Duration, Version)>,
+    /// See `Server::divergence_lsns`.
+    pub divergence_lsns: Vec<u64>,
     /// By the hash of a proposed record. A record without an entry shows the same state as its predecessor.
     pub upstream_states: BTreeMap<u64, UpstreamState>,
     /// The transaction at each position of the parts of `receipts`, by checksum.
@@ -115,6 +117,7 @@ impl Default for History {
             has_lost_records: false,
             is_postgres: false,
             acknowledgements: Vec::new(),
+            divergence_lsns: Vec::new(),
             upstream_states: BTreeMap::new(),
             receipts: BTreeMap::new(),
             ticks: BTreeMap::new(),
@@ -170,21 +173,16 @@ impl History {
         commit.expect("the first commit is at position 0").0
     }
 
-    /// Returns whether `record` deploys a snapshot of another WAL than that of `version`, and the newest commit of both is below
-    /// `version`. The log's fork may be above it.
-    pub fn is_lost_by_reload(&self, version: Version, record: &CommittedRecord) -> bool {
+    /// Returns whether PostgreSQL has lost the WAL at `version`.
+    pub fn is_lost_upstream(&self, version: Version) -> bool {
         let find_state = |record: &CommittedRecord| self.upstream_states.get(&record.point.hash);
-        let Some(snapshot) = find_state(record).filter(|state| state.is_snapshot) else { return false };
         let issues_version =
             |&id: &RecordId| (self.records[id].first_version..=self.records[id].point.version).contains(&version);
         let mut states = (0..self.records.len())
             .filter(issues_version)
             .filter_map(|id| self.list_record_ancestors(id).find_map(find_state));
         states.any(|state| {
-            let is_shared =
-                |commit: &&Rc<UpstreamCommit>| snapshot.commit.list_ancestors().any(|it| Rc::ptr_eq(it, commit));
-            state.history_index != snapshot.history_index
-                && state.commit.list_ancestors().find(is_shared).is_some_and(|commit| commit.end_lsn < version.position)
+            self.divergence_lsns[state.history_index..].iter().any(|lsn| lsn + state.lsn_offset < version.position)
         })
     }
 

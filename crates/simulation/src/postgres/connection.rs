@@ -103,18 +103,9 @@ impl ServerConnection for Connection<'_> {
         }
     }
 
-    fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64 {
-        self.server.get_wal().find_run_end(commit_end_lsn, commit_time_us)
-    }
-
-    fn find_last_commit(&self, lsn: u64) -> Commit {
-        let commit = self.server.get_wal().find_commit_at(lsn);
-        Commit {
-            start_lsn: commit.start_lsn,
-            end_lsn: commit.end_lsn,
-            transaction_id: commit.xid,
-            time_us: commit.time_us,
-        }
+    fn has_commit(&self, commit: Commit) -> bool {
+        let stored = self.server.get_wal().find_commit_at(commit.end_lsn);
+        (stored.end_lsn, stored.time_us) == (commit.end_lsn, commit.time_us)
     }
 
     fn read_catalog(&self) -> serde_json::Value {

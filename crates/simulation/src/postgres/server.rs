@@ -32,6 +32,8 @@ struct LongTransaction {
 pub struct Server {
     /// Every history that the server has had. The last one is current.
     pub histories: Vec<Wal>,
+    /// For each of `histories` but the last, the end of the WAL that the next one shares.
+    pub divergence_lsns: Vec<u64>,
     /// Where each earlier timeline of the current history ends. The current timeline follows them.
     pub switch_lsns: BTreeMap<u32, u64>,
     pub slot: Option<Slot>,
@@ -53,6 +55,7 @@ impl Default for Server {
         Self {
             visible_commit: wal.get_last_commit().clone(),
             histories: vec![wal],
+            divergence_lsns: Vec::new(),
             switch_lsns: BTreeMap::new(),
             slot: None,
             is_down: false,
@@ -253,6 +256,9 @@ impl Server {
         let end_lsn = wal.get_end_lsn();
         // Unique, and between the last commit and the next.
         wal.server_start_us = self.get_time_us() - COMMIT_INTERVAL_US + self.histories.len() as i64;
+        let records = wal.records.iter().zip(&self.get_wal().records);
+        let shared_records = records.take_while(|(new, old)| new.server_start_us == old.server_start_us);
+        self.divergence_lsns.push(shared_records.last().map_or(0, |(record, _)| record.end_lsn));
         self.histories.push(wal);
         if is_promotion {
             self.switch_lsns.insert(self.get_timeline(), end_lsn);

@@ -112,17 +112,6 @@ impl Wal {
         commit.expect("the first record is a commit")
     }
 
-    /// See `ServerConnection::find_run_end`.
-    pub fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64 {
-        let commit = self.find_commit_at(commit_end_lsn);
-        if (commit.end_lsn, commit.time_us) != (commit_end_lsn, commit_time_us) {
-            return 0;
-        }
-        let records = &self.records[self.records.partition_point(|record| record.end_lsn < commit_end_lsn)..];
-        let run_records = records.iter().take_while(|record| record.server_start_us == records[0].server_start_us);
-        run_records.last().expect("the commit has a record").end_lsn
-    }
-
     pub fn get_last_commit(&self) -> &Rc<UpstreamCommit> {
         self.find_commit_at(u64::MAX)
     }

@@ -144,6 +144,7 @@ impl Client {
                 self.subscriptions.retain(|&key, _| Some(key) != id);
                 self.errors.push((id, code));
             }
+            ServerMessage::OutcomeUnknown { version } => panic!("the log proves the outcome of {version}"),
             ServerMessage::Rewound { version } => {
                 let timelines = &log.get_head().timelines;
                 assert!(timelines.is_discarded(version) || timelines.is_timeline_lost(version.timeline));
