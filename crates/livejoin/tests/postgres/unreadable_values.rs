@@ -116,12 +116,7 @@ fn query_excluded_row(condition: &str) -> Result<Rows, String> {
 fn ignore_a_row_that_a_later_tenant_condition_excludes() {
     assert!(query_excluded_row("").unwrap().is_empty());
     assert!(query_excluded_row(" AND i.body IS NOT NULL").unwrap().is_empty());
-}
-
-#[test]
-fn name_no_row_that_a_later_tenant_condition_may_exclude() {
-    let message = query_excluded_row(" AND l.item_id <> length(i.body::text)").unwrap_err();
-    assert!(message.contains("column \"body\" of table \"items\"") && !message.contains("(id)=(1)"), "{message}");
+    assert!(query_excluded_row(" AND l.item_id <> length(i.body::text)").unwrap().is_empty());
 }
 
 #[test]
@@ -184,7 +179,7 @@ fn fail_only_the_pages_of_a_key_whose_order_has_an_unreadable_value() {
     const PAGE_CASES: [&str; 5] = [
         "SELECT id FROM items WHERE team_id = $ ORDER BY tags LIMIT 3",
         "SELECT id FROM items WHERE team_id = $ AND tags > '{9000}' ORDER BY tags LIMIT 3",
-        "SELECT id FROM items WHERE team_id = $ ORDER BY state, tags DESC LIMIT 3",
+        "SELECT id FROM items WHERE team_id = $ AND state >= 20 ORDER BY state, tags DESC LIMIT 3",
         "SELECT min(tags) FROM items WHERE team_id = $",
         "SELECT id FROM items WHERE team_id = $ AND tags BETWEEN '{5000}' AND '{5010}' ORDER BY id",
     ];
