@@ -94,6 +94,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Fuzzing the decoders](fuzzing.md)
 - [Checking the guarantees from outside](promise-check.md)
 - [The fault schedules on one machine](fault-schedules-on-one-machine.md)
+- [A commit is confirmed by its identity](commit-identity.md)
 - [Reviewing the code](code-review.md)
 
 ## Bugs
@@ -135,7 +136,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A7 | fixed | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
 | A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
 | A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
-| A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
+| A10 | fixed | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
 | A11 | fixed | [a lost commit below the log's fork is confirmed](A11-lost-commit-below-the-fork.md) |
 | A12 | fixed | [a slot that survives a failover confirms a lost commit](A12-failover-slot.md) |
 | A13 | fixed | [a commit of a lost timeline is confirmed](A13-lost-timeline.md) |
@@ -377,7 +378,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N412 | fixed | [rows are parsed with old types during the migration timeout](N412-old-types-during-migration.md) |
 | N413 | fixed | [a transaction widens a column and writes to it](N413-widen-and-write.md) |
 | N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
-| N400 | **partly fixed**, the rest **given up** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
+| N400 | fixed | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
 | N500 | fixed | [an upgrade keeps the wrong values of a widened generated column](N500-upgrade-keeps-generated-values.md) |
 | N506 | fixed | [a restore during the upgrade confirms a lost commit](N506-restore-during-upgrade.md) |
 | N600 | fixed | [a stale generated value that contains `NaN` is not kept](N600-stale-value-with-nan.md) |
@@ -438,7 +439,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N951 | fixed | [after the crash of a backend, a failover reports surviving commits as rewound](N951-no-sample-after-a-backend-crash.md) |
 | N952 | fixed | [a restore during the upgrade confirms a lost commit above the anchor](N952-restore-during-the-upgrade.md) |
 | N953 | fixed | [a probe without a response causes handovers](N953-probe-causes-handovers.md) |
-| N954 | **partly fixed** | [a return from a complete disk copy reports common commits as rewound](N954-return-from-a-disk-copy.md) |
+| N954 | fixed | [a return from a complete disk copy reports common commits as rewound](N954-return-from-a-disk-copy.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
@@ -514,8 +515,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N1002 | **open** | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
 | N992 | **open** | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
 | N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
-| N1010 | **open** | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |
-| N1011 | **open** | [an origin's time causes a reload at the upgrade](N1011-origin-time-reloads-at-the-upgrade.md) |
+| N1010 | fixed | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |
+| N1011 | fixed | [an origin's time causes a reload at the upgrade](N1011-origin-time-reloads-at-the-upgrade.md) |
 | N1012 | fixed | [`check` accepted weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |
 | N1013 | fixed | [a value that is compared with a cast of a domain array is rounded](N1013-cast-of-a-domain-array.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
