@@ -15,8 +15,7 @@ use crate::cluster::{
 };
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, try_connect};
 use crate::recorder::{
-    Recorder, Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version,
-    wait_for_result_position,
+    Recorder, Rows, convert_rows, create_subscribe_message, exchange_messages, wait_for_result_position,
 };
 use crate::script::Script;
 
