@@ -87,12 +87,45 @@ impl<C> Expr<C> {
             Some((Function::Coalesce, [operand, default])) if default.as_literal() == Some(false.into()) => {
                 Ok(operand.has_outcome(true, get_column, arena)? == outcome)
             }
+            Some((Function::Case, [branches @ .., otherwise])) => Self::select_branch(branches, get_column, arena)?
+                .unwrap_or(otherwise)
+                .has_outcome(outcome, get_column, arena),
+            Some((Function::Compare(Comparison::Equal), [operand, constant]))
+                if operand.data_type == DataType::Boolean
+                    && let Some(Datum::Boolean(value)) = constant.as_literal() =>
+            {
+                operand.has_outcome(value == outcome, get_column, arena)
+            }
             _ => match self.evaluate_truth(get_column, arena) {
                 Ok(truth) => Ok(truth == Some(outcome)),
                 Err(_) if self.is_comparison_with_null(get_column, arena) => Ok(false),
                 Err(error) => Err(error),
             },
         }
+    }
+
+    /// Returns the result of the first of `branches`, which are pairs, whose condition is true.
+    #[inline]
+    fn select_branch<'a, V: ColumnValue<'a>>(
+        branches: &'a [Self],
+        get_column: &impl Fn(&C) -> V,
+        arena: &'a Bump,
+    ) -> Result<Option<&'a Self>> {
+        for branch in branches.chunks_exact(2) {
+            if branch[0].evaluate_predicate(get_column, arena)? {
+                return Ok(Some(&branch[1]));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A test that reads several columns or parameters may be the one that selects a tenant's rows, so its `error` may
+    /// be that of any tenant's row.
+    #[cold]
+    fn redact_test_error(&self, error: EvaluationError) -> EvaluationError {
+        let mut column_count = 0;
+        self.visit_columns(&mut |_, _| column_count += 1);
+        if self.data_type == DataType::Boolean && column_count > 1 { error.redact_values() } else { error }
     }
 
     #[cold]
@@ -112,7 +145,11 @@ impl<C> Expr<C> {
     ) -> Result<Truth> {
         match self.as_call() {
             Some((Function::Compare(comparison), [left, right])) => {
-                let values = (left.evaluate(get_column, arena)?, right.evaluate(get_column, arena)?);
+                let redact_error = |error| self.redact_test_error(error);
+                let values = (
+                    left.evaluate(get_column, arena).map_err(redact_error)?,
+                    right.evaluate(get_column, arena).map_err(redact_error)?,
+                );
                 Ok(comparison.apply(values.0, values.1, &left.data_type))
             }
             Some((connective @ (Function::And | Function::Or), operands)) => {
@@ -139,24 +176,21 @@ impl<C> Expr<C> {
             | (Function::Not | Function::IsError | Function::IsNull, [_])
             | (Function::Compare(_), [_, _]) => self.evaluate_truth(get_column, arena).map(Datum::from),
             (Function::Case, [branches @ .., otherwise]) => {
-                for branch in branches.chunks_exact(2) {
-                    if branch[0].evaluate_predicate(get_column, arena)? {
-                        return branch[1].evaluate(get_column, arena);
-                    }
-                }
-                otherwise.evaluate(get_column, arena)
+                Self::select_branch(branches, get_column, arena)?.unwrap_or(otherwise).evaluate(get_column, arena)
             }
             (Function::Coalesce, _) => {
                 values.find(|value| !matches!(value, Ok(Datum::Null))).unwrap_or(Ok(Datum::Null))
             }
             (Function::Array, _) => collect_array(values, arena),
             _ => {
+                let redact_error = |error| self.redact_test_error(error);
                 let mut datums = SmallVec::<[Datum<'a>; 4]>::new();
                 if let (Function::Any(_) | Function::All(_), [left, list]) = (function, arguments) {
-                    datums.extend([left.evaluate(get_column, arena)?, list.evaluate_list(get_column, arena)?]);
+                    datums.push(left.evaluate(get_column, arena).map_err(redact_error)?);
+                    datums.push(list.evaluate_list(get_column, arena).map_err(redact_error)?);
                 } else {
                     for value in values {
-                        datums.push(value?);
+                        datums.push(value.map_err(redact_error)?);
                     }
                 }
                 let argument_type = arguments.first().map_or(&DataType::Unknown, |argument| &argument.data_type);

@@ -6,7 +6,8 @@
 //!
 //! Invariant: whatever values the errors stand for, every row that an operator would then add, remove or change agrees
 //! with one of its undecided rows in all columns that are not errors. A condition that rejects that row rejects those too.
-//! So a result without errors is right for all such values. A limit, a window and an outer join let one row affect others,
+//! So a result without errors is right for all such values. One undecided row can stand for any number of rows.
+//! A limit, a window and an outer join let one row affect others,
 //! and keep the invariant with [`SpreadErrors`].
 
 use std::rc::Rc;
@@ -75,7 +76,7 @@ impl ErrorColumns {
     }
 
     #[cold]
-    fn replace_values(&self, tuple: &[Source], error: EvaluationError) -> Tuple {
+    pub fn replace_values(&self, tuple: &[Source], error: EvaluationError) -> Tuple {
         let arena = Bump::new();
         let error = error.redact_values().encode(&arena);
         let mut result = copy_tuple(tuple);

@@ -36,7 +36,8 @@ impl MaxOneRow {
             return Some(copy_tuple(self.rows.get_sources(first_slot)));
         }
         let row_error = self.error_counts.get(&binding).and_then(|counts| counts.keys().next());
-        Some(self.columns.create_tuple(row_error.or(self.cardinality_error.as_ref())?.clone()))
+        let error = row_error.or(self.cardinality_error.as_ref())?.clone();
+        Some(self.columns.replace_values(self.rows.get_sources(first_slot), error))
     }
 }
 

@@ -43,7 +43,7 @@ impl WindowBounds {
         };
         let offset = evaluate_bound(&self.offset, "OFFSET")?.unwrap_or(0);
         let limit = evaluate_bound(&self.limit, "LIMIT")?.unwrap_or(usize::MAX);
-        Ok(if self.keeps_skipped_rows { 0 } else { offset }..offset.saturating_add(limit))
+        Ok(if self.keeps_skipped_rows && limit > 0 { 0 } else { offset }..offset.saturating_add(limit))
     }
 }
 
@@ -52,9 +52,18 @@ pub(crate) struct TopKDefinition {
     pub bounds: WindowBounds,
     /// The scans that read only as many rows as this operator needs, as indexes into the program's scans.
     pub paged_scans: Vec<usize>,
-    /// Set if the query accepts any rows, and `order` only puts the undecided ones last. So `EXISTS` is true, like `OR`,
-    /// if any row matches.
-    pub avoided_errors: Option<RowErrors>,
+    pub undecided_rows: UndecidedRows,
+}
+
+/// How the operator treats [undecided rows](super::errors).
+pub(crate) enum UndecidedRows {
+    /// Like other rows.
+    Sorted,
+    /// The query accepts any rows, and `order` only puts the undecided ones last. So `EXISTS` is true, like `OR`, if any
+    /// row matches.
+    Avoided(RowErrors),
+    /// The bounds do not apply to them, since each may stand for more rows than the offset skips.
+    Forwarded(RowErrors),
 }
 
 #[derive(Clone)]
@@ -91,11 +100,22 @@ impl Operator for TopK {
         self.new_ranges.retain(|(new_binding, _)| *new_binding != binding);
     }
 
-    fn apply_change(&mut self, change: RowChange, context: &mut Context<'_>) {
+    fn apply_change(&mut self, mut change: RowChange, context: &mut Context<'_>) {
         for &scan in &self.definition.paged_scans {
             context.bindings.mark_page_unsettled(scan, change.binding);
         }
-        self.windows[change.binding as usize].apply_change(&self.definition.order, change, context);
+        let (window, order) = (&mut self.windows[change.binding as usize], &self.definition.order);
+        let UndecidedRows::Forwarded(errors) = &self.definition.undecided_rows else {
+            return window.apply_change(order, change, context);
+        };
+        let (binding, id) = (change.binding, change.id);
+        let [old, new] =
+            [&mut change.old, &mut change.new].map(|it| it.take_if(|row| errors.find_error(row).is_some()));
+        context.emit(binding, id, old, None);
+        if change.old.is_some() || change.new.is_some() {
+            window.apply_change(order, change, context);
+        }
+        context.emit(binding, id, None, new);
     }
 
     fn flush(&mut self, context: &mut Context<'_>) -> bool {
@@ -107,10 +127,12 @@ impl Operator for TopK {
     fn get_window(&self, binding: Slot) -> Option<LimitedRows<'_>> {
         let window = self.windows.get(binding as usize)?;
         let rows = window.get_rows();
-        let (order, sorted_count) = match &self.definition.avoided_errors {
-            None => (&self.definition.order, rows.len()),
+        let (order, sorted_count) = match &self.definition.undecided_rows {
+            UndecidedRows::Sorted | UndecidedRows::Forwarded(_) => (&self.definition.order, rows.len()),
             // Only the decided rows are in the order of the pages, which is that of the row ids.
-            Some(errors) => (&self.id_order, rows.find_partition_point(|row| errors.find_error(&row.tuple).is_none())),
+            UndecidedRows::Avoided(errors) => {
+                (&self.id_order, rows.find_partition_point(|row| errors.find_error(&row.tuple).is_none()))
+            }
         };
         Some(LimitedRows { order, rows, sorted_count, required_count: window.get_range().end })
     }

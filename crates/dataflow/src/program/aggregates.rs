@@ -7,6 +7,7 @@ use super::compiler::{Compiler, Relation, Scope};
 use super::errors::build_is_error;
 use super::scans::ScanDemand;
 use crate::operator::aggregate::AggregateDefinition;
+use crate::operator::errors::{RowErrors, SpreadErrors};
 use crate::operator::reduce::{Reduce, ReduceDefinition};
 use crate::operator::sorted_rows::RowOrder;
 use crate::tuple::{Location, Scalar};
@@ -82,7 +83,14 @@ impl<'a> Compiler<'a> {
         relation.has_dependent_rows |= has_fallible_key && !aggregates.is_empty();
         let outputs = group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output));
         relation.replace_sources(outputs, group_key.is_empty());
-        let relation = self.add_operator(relation, Reduce::new(definition));
+        let mut relation = self.add_operator(relation, Reduce::new(definition));
+        if has_fallible_key && aggregates.iter().any(|aggregate| aggregate.filter.is_some()) {
+            // An aggregate that ignores the rows of such a group has other values in the groups that it stands for.
+            let results: Vec<_> = aggregates.iter().map(|aggregate| aggregate.output).collect();
+            let columns = self.select_error_columns(&relation, &results, &[]);
+            let row_errors = RowErrors(self.locate_fallible(group_key.iter().copied(), &relation));
+            relation = self.add_operator(relation, SpreadErrors { row_errors, columns });
+        }
         if !has_undecided_groups {
             return relation;
         }

@@ -359,7 +359,10 @@ impl<'a> Compiler<'a> {
     fn compile_right_side(&mut self, kind: JoinKind, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         let mut right = self.compile_input(node, scope, kind == JoinKind::Inner && self.is_filtered_later);
         if node.has_at_most_one_row {
-            right = self.ensure_single_row(right, &node.columns, None);
+            let mut kept_columns = node.list_fixed_variables(&|scalar| self.can_fail(scalar));
+            kept_columns.retain(|column| !self.fallible_variables.contains(column));
+            let columns: Vec<_> = node.columns.iter().copied().filter(|it| !kept_columns.contains(it)).collect();
+            right = self.ensure_single_row(right, &columns, None);
         }
         if kind == JoinKind::Left && (right.shape.is_single_row || self.is_filtered_later) {
             right = self.spread_errors(right, &node.columns, &[]);

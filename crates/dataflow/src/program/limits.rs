@@ -10,7 +10,7 @@ use super::compiler::{Compiler, Relation, Scope};
 use super::errors::build_is_error;
 use crate::operator::scan::PageTarget;
 use crate::operator::sorted_rows::SortColumn;
-use crate::operator::top_k::{TopK, TopKDefinition, WindowBounds};
+use crate::operator::top_k::{TopK, TopKDefinition, UndecidedRows, WindowBounds};
 use crate::operator::values::Values;
 use crate::tuple::Scalar;
 
@@ -40,7 +40,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// An undecided row beyond the limit affects no other. One before the offset shifts the window, so a second operator
-    /// applies the offset, and puts that row last.
+    /// applies the offset, and never skips that row.
     pub(super) fn compile_top_k(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         let plan::Operator::TopK { input, order: keys, limit, offset, is_implied } = &node.operator else {
             unreachable!("the caller has matched the operator")
@@ -68,13 +68,14 @@ impl<'a> Compiler<'a> {
                 order.0.push(build_undecided_order(&relation, SortOrder::DESCENDING));
             }
             let bounds = WindowBounds { keeps_skipped_rows, ..bounds.clone() };
-            let definition = TopKDefinition { order, bounds, paged_scans: self.attach_pages(demands), avoided_errors };
+            let undecided_rows = avoided_errors.map_or(UndecidedRows::Sorted, UndecidedRows::Avoided);
+            let definition = TopKDefinition { order, bounds, paged_scans: self.attach_pages(demands), undecided_rows };
             relation = self.add_operator(relation, TopK::new(definition));
         }
         relation = self.check_keys(relation, sort_columns());
         if keeps_skipped_rows {
-            let mut definition = TopKDefinition { order, bounds, paged_scans: Vec::new(), avoided_errors: None };
-            definition.order.0.insert(0, build_undecided_order(&relation, SortOrder::ASCENDING));
+            let undecided_rows = UndecidedRows::Forwarded(relation.row_errors.clone());
+            let definition = TopKDefinition { order, bounds, paged_scans: Vec::new(), undecided_rows };
             relation.has_dependent_rows = true;
             relation = self.add_operator(relation, TopK::new(definition));
         }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
+use livejoin_data::{Comparison, DataType, Function};
 use livejoin_sql::plan;
 use livejoin_sql::{PagedScan, ScanRange};
 
@@ -40,20 +41,28 @@ impl<'a> Compiler<'a> {
         // In the root scope, the key reads only parameters, so no row of another table decides whether it fails.
         let needs_fallback = !fallible_keys.is_empty() && left.is_none() && !scope.is_root();
         let fallback = needs_fallback.then(|| self.build_fallback_scan(scan, &fallible_keys)).flatten();
-        let mut relation = self.add_scan_steps(scan, scope, left, !fallible_keys.is_empty() && fallback.is_none());
-        let variables: Vec<_> = scan.columns.iter().map(|(_, variable)| *variable).collect();
+        let has_error_row = !fallible_keys.is_empty() && fallback.is_none();
+        let mut relation = self.add_scan_steps(scan, scope, left, has_error_row);
         if let Some(fallback) = &fallback {
             let mut matches = self.add_scan_steps(fallback, scope, None, false);
             if relation.shape.is_single_row {
+                let varying_columns = scan.columns.iter().filter(|it| !fallback.key.iter().any(|key| key.0 == it.0));
+                let variables: Vec<_> = varying_columns.map(|(_, variable)| *variable).collect();
                 matches = self.ensure_single_row(matches, &variables, Some("the key of a lookup has failed"));
             }
             relation.producers.extend(matches.producers);
         }
         let relation = self.describe_unreadable_values(relation, scan);
-        if !fallible_keys.is_empty() && (fallback.is_none() || relation.shape.is_single_row) {
-            self.fallible_variables.extend(variables);
+        if has_error_row {
+            self.fallible_variables.extend(scan.columns.iter().map(|(_, variable)| *variable));
         }
-        let key_tests = fallible_keys.into_iter().map(|key| plan::Scalar::new_not(plan::Scalar::new_is_null(key)));
+        // A join's key fails like the comparison that it replaces, whose message quotes no value.
+        let key_tests = fallible_keys.into_iter().map(|key| match fallback {
+            Some(_) => {
+                plan::Scalar::new_call(Function::Compare(Comparison::Equal), vec![key.clone(), key], DataType::Boolean)
+            }
+            None => plan::Scalar::new_not(plan::Scalar::new_is_null(key)),
+        });
         let predicate = plan::Scalar::new_and(key_tests.chain(scan.filter.clone()).collect());
         let resolved = relation.resolve(&predicate);
         if self.can_fail(&predicate) { self.add_fallible_filter(relation, resolved) } else { relation }

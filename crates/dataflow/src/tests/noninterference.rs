@@ -65,6 +65,19 @@ const STATEMENTS: &[&str] = &[
     "WITH RECURSIVE numbers AS (
        SELECT team_id, title::int AS last, 0 AS n FROM issues UNION SELECT team_id, last, n + 1 FROM numbers WHERE n < last)
      SELECT n FROM numbers s WHERE $tenant ORDER BY 1",
+    "SELECT id FROM (SELECT DISTINCT ON (team_id, assignee_id) * FROM issues WHERE title::int > 1
+       ORDER BY team_id, assignee_id, id) s WHERE $tenant",
+    "SELECT s.id FROM users m, LATERAL (
+       SELECT * FROM (SELECT id, team_id, title FROM issues UNION ALL SELECT -id, team_id, body FROM comments) texts
+       WHERE team_id = m.team_id ORDER BY title::int, id LIMIT 2) s WHERE $tenant",
+    "SELECT s.id FROM users m, LATERAL (
+       SELECT * FROM issues WHERE team_id = m.team_id ORDER BY title::int, id LIMIT 1 OFFSET 1) s WHERE $tenant",
+    "WITH RECURSIVE chain AS (
+       SELECT id, team_id, title, 0 AS depth FROM issues UNION ALL SELECT i.id, i.team_id, i.title, depth + 1
+       FROM chain JOIN issues i ON i.team_id = chain.team_id AND i.id = chain.title::int WHERE depth < 2)
+     SELECT id, depth FROM chain s WHERE $tenant ORDER BY 1, 2",
+    "SELECT id FROM issues s WHERE CASE WHEN id = 0 THEN true ELSE title::int > 1 AND nullif($tenant, false) END",
+    "SELECT id FROM issues s WHERE (title::int > 1 AND nullif($tenant, false)) = true",
 ];
 
 /// The rows of a team have ids of its parity, and refer only to each other. Without `invalid_texts`, none fails.
@@ -164,6 +177,35 @@ fn fail_if_a_rejected_undecided_row_affects_other_rows() {
     }
 }
 
+/// The key of issue 1 fails, and could match any number of rows.
+#[test]
+fn fail_for_an_undecided_row_before_the_offset() {
+    let sql =
+        "SELECT j.id FROM issues i JOIN issues j ON j.project_id = 1 / (i.id - 1) WHERE i.id = 1 ORDER BY 1 OFFSET 1";
+    assert_eq!(list_error_messages(sql), ["division by zero"]);
+}
+
+/// The key of issue 1 fails. `FILTER` rejects that row, but `count(*)` of its group includes it.
+#[test]
+fn fail_for_a_failed_group_key_whose_row_a_filter_clause_rejects() {
+    let sql = "SELECT count(*) FROM issues GROUP BY 0 / (id - 1) HAVING count(*) FILTER (WHERE id > 1) > 0";
+    assert_eq!(list_error_messages(sql), ["division by zero"]);
+}
+
+#[test]
+fn quote_no_value_of_a_row_whose_tenant_condition_fails() {
+    for sql in [
+        "SELECT id FROM issues WHERE title::int = (SELECT min(id) FROM issues)",
+        "SELECT bool_or(title::int IN (team_id, 7)) FROM issues",
+        "SELECT i.id FROM issues i LEFT JOIN issues j ON j.team_id = i.team_id AND j.priority = i.title::int",
+        "SELECT own.id FROM issues own JOIN issues other ON other.title::int = own.id WHERE own.id < 2",
+        "SELECT n FROM (SELECT title::int AS team, count(*) AS n FROM issues GROUP BY 1) s WHERE team = (SELECT min(id) FROM issues)",
+    ] {
+        let messages = list_error_messages(sql);
+        assert!(messages.len() == 1 && !messages[0].contains("title"), "{sql}: {messages:?}");
+    }
+}
+
 #[test]
 fn quote_no_value_of_a_row_whose_error_hides_its_tenant() {
     for sql in [
@@ -175,6 +217,14 @@ fn quote_no_value_of_a_row_whose_error_hides_its_tenant() {
         assert!(messages.len() == 1 && !messages[0].contains("title"), "{sql}: {messages:?}");
     }
     assert!(list_error_messages("SELECT id FROM issues ORDER BY title::int LIMIT 5")[0].contains("title"));
+}
+
+/// Issue 1 is not in project 2, but its failed key could be that of an issue which is.
+#[test]
+#[should_panic(expected = "X11: a failed join key fails the views of all tenants")]
+fn ignore_a_failed_join_key_that_leads_to_the_tenant() {
+    let sql = "SELECT i.id FROM issues i JOIN issues j ON j.id = i.title::int WHERE i.id = 1 AND j.project_id = 2";
+    assert!(list_error_messages(sql).is_empty(), "X11: a failed join key fails the views of all tenants");
 }
 
 fn list_error_messages(sql: &str) -> Vec<String> {

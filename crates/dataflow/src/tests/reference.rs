@@ -177,13 +177,14 @@ impl Evaluator<'_> {
                 let mut rows = evaluate_input(input)?;
                 rows.sort_by_key(is_undecided);
                 self.sort_rows(&mut rows, order);
-                rows.truncate(offset.saturating_add(limit));
+                rows.truncate(if limit == 0 { 0 } else { offset.saturating_add(limit) });
                 check_keys(&mut rows, order.iter().map(|key| key.column));
                 rows.sort_by_key(is_undecided);
                 if !is_implied {
                     spread_errors(&mut rows, node, &[]);
                 }
-                Ok(rows.into_iter().skip(offset).collect())
+                let skipped_count = offset.min(rows.partition_point(|row| !is_undecided(row)));
+                Ok(rows.split_off(skipped_count))
             }
             Operator::UnionAll { branches, outputs } => {
                 let mut rows = Vec::new();
@@ -317,8 +318,10 @@ impl Evaluator<'_> {
         let groups = if group_key.is_empty() { vec![rows.as_slice()] } else { groups.collect() };
         let reduce_group = |group: &[Assignment]| {
             let mut row = extend_row(bindings, group_key.iter().map(|key| (*key, group[0][key].clone())));
+            let has_failed_key = group_key.iter().any(|key| is_error(&row[key]));
             for aggregate in aggregates {
-                row.insert(aggregate.output, self.evaluate_aggregate(aggregate, group));
+                let value = if has_failed_key { create_error() } else { self.evaluate_aggregate(aggregate, group) };
+                row.insert(aggregate.output, value);
             }
             let is_group_undecided = !group_key.is_empty() && group.iter().all(is_undecided);
             if is_group_undecided { create_undecided_row(&row, &[]) } else { row }
