@@ -33,3 +33,17 @@ A fallible condition is evaluated twice for a matching row, as before. A fallibl
 
 **Tests.** `dataflow/src/tests/noninterference.rs` runs 28 statements with 6 tenant conditions. Random changes of another tenant's rows, to invalid and
 unreadable values too, must change nothing. Each version is compared with an evaluation from scratch, and resumed.
+
+**Independent test.** Another model ran about 3,000 generated queries on a cluster with PostgreSQL, under changes, resumes and engine restarts. The oracle replaced each
+invalid value by several valid ones: a result must equal PostgreSQL's for all of them. Live and new views always agreed, nothing panicked, and no guard granted
+access through an error. These broke, and have tests in `noninterference.rs`:
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| `OFFSET` showed an empty result instead of an error | It skipped an undecided row, which can stand for any number of rows | Such a row bypasses the offset |
+| `HAVING count(*) FILTER (...) > 0` showed wrong counts | It dropped a group with a failed key, whose row other aggregates count | All aggregates of that group are errors |
+| `ON c.value::int = i.id` and `value::int = :team` quoted another tenant's text | The failed test was the tenant condition | A test of several columns or parameters redacts its error. Redacting all conditions would hide the keys of unreadable rows |
+| Another tenant failed `DISTINCT ON (team_id, ...)`, a limited union and a recursive lookup | The error replaced the tenant column, although it was equal in all rows | Such columns are traced through filters, maps, unions and recursions, and keep their values |
+| A NULL tenant condition in a `CASE` branch or before `= true` excluded nothing | Those operands were evaluated as values | They are evaluated as conditions |
+
+The reference evaluator had the first two mistakes too, since it implements the same rules. [X11](X11-failed-tenant-condition.md) remains.
