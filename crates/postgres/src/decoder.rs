@@ -202,8 +202,9 @@ impl Decoder {
                 }
                 if xid == subtransaction_xid {
                     self.replicated_xids.remove(&xid);
-                    self.mutation_ids.remove(&xid);
                 }
+                // A message names only the top-level transaction, so any earlier id may be of `subtransaction_xid`.
+                self.mutation_ids.remove(&xid);
                 return Ok(Some(Event::Abort(TransactionId { xid, subtransaction_xid })));
             }
             Message::Relation { relation_id, columns, .. } => {

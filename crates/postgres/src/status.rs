@@ -31,7 +31,7 @@ pub(crate) enum StatusError {
          transaction, and pass mutation_id=ID"
     )]
     UnsupportedLsn,
-    #[error("parameter mutation_id must have 1 to {} bytes", MutationId::BYTES_MAX)]
+    #[error("parameter mutation_id must have 1 to {} bytes of UTF-8, without U+FFFD", MutationId::BYTES_MAX)]
     InvalidMutationId,
     #[error("this source is a standby, is loading a snapshot, or is not connected to PostgreSQL's primary")]
     Unavailable,
@@ -65,7 +65,10 @@ impl StatusService {
         let StatusParameters { mutation_id, lsn: None } = parameters else { return Err(StatusError::UnsupportedLsn) };
         let mut sync_version = None;
         if let Some(text) = &mutation_id {
-            let id = MutationId::new(text.as_bytes()).ok_or(StatusError::InvalidMutationId)?;
+            // The query parser replaces bytes that are not UTF-8, which would make different ids equal.
+            let id = MutationId::new(text.as_bytes())
+                .filter(|_| !text.contains(char::REPLACEMENT_CHARACTER))
+                .ok_or(StatusError::InvalidMutationId)?;
             let result = tokio::time::timeout(MUTATION_TIMEOUT, self.wait_for_mutation(id)).await;
             sync_version = Some(result.map_err(|_| StatusError::OutcomeUnknown)??);
         }

@@ -12,7 +12,7 @@ use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 
 use crate::cluster::{ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_http_client};
-use crate::database::{Database, query_flush_lsn};
+use crate::database::{Database, query_flush_lsn, query_integer};
 use crate::recorder::sync_to_version;
 use crate::restores::{insert_row, query_rows_at_version};
 use crate::url_target::start_forwarder;
@@ -129,9 +129,61 @@ fn confirm_only_the_ids_of_committed_transactions() {
     for mutation in [aborted, untransactional] {
         assert_eq!(mutation.query_rows(&cluster), "outcome_unknown");
     }
-    for (name, value) in [("lsn", "0/1"), ("mutation_id", ""), ("mutation_id", &"x".repeat(257))] {
+    for (name, value) in
+        [("lsn", "0/1"), ("mutation_id", ""), ("mutation_id", "\u{fffd}"), ("mutation_id", &"x".repeat(257))]
+    {
         assert_eq!(request_status(&cluster, name, value), Err(json!("invalid_request")), "{name}={value}");
     }
+}
+
+/// Commits `kept_sql` and a rolled-back savepoint with an id and `savepoint_sql`, which PostgreSQL has streamed before the
+/// rollback. Returns the source's answer for that id.
+fn request_rolled_back_id(kept_sql: &str, savepoint_sql: &str) -> Result<Version, Value> {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
+        ALTER TABLE items ALTER body SET STORAGE EXTERNAL;
+        CREATE TABLE unpublished (LIKE items INCLUDING ALL)",
+    );
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    let (mutation, mut client) = (Mutation::create(), database.server.connect());
+    let id_sql = mutation.format_sql();
+    client.batch_execute(&format!("BEGIN; {kept_sql}; SAVEPOINT import; {id_sql}; {savepoint_sql}")).unwrap();
+    let mut observer = database.server.connect();
+    observer.batch_execute("SELECT pg_logical_emit_message(true, 'test', '')").unwrap();
+    let flush_lsn = query_flush_lsn(&mut observer);
+    let sent_sql = format!("SELECT count(*) FROM pg_stat_replication WHERE sent_lsn - '0/0' >= {flush_lsn}");
+    cluster.wait_until("the savepoint is streamed", || query_integer(&mut observer, &sent_sql) > 0);
+    client.batch_execute("ROLLBACK TO import; COMMIT").unwrap();
+    let later_mutation = Mutation::create();
+    database.execute(&later_mutation.format_sql());
+    cluster.wait_until("the log has a later commit", || later_mutation.request_version(&cluster).is_ok());
+    mutation.request_version(&cluster)
+}
+
+/// PostgreSQL spills this statement's changes to disk, and then sends no Stream Abort for their savepoint.
+fn format_spilled_insert(table_name: &str) -> String {
+    format!("INSERT INTO {table_name} SELECT id, 1, repeat('x', 64000) FROM generate_series(1, 350) id")
+}
+
+#[test]
+fn confirm_no_id_of_a_rolled_back_savepoint_that_was_streamed() {
+    let padding_sql = "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 20000000))";
+    assert_eq!(request_rolled_back_id("", padding_sql), Err(json!("outcome_unknown")));
+}
+
+#[test]
+fn confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled() {
+    for kept_sql in ["", "INSERT INTO items VALUES (0)"] {
+        let answer = request_rolled_back_id(kept_sql, &format_spilled_insert("items"));
+        assert_eq!(answer, Err(json!("outcome_unknown")), "kept_sql: {kept_sql}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N170: the id of a rolled-back savepoint is confirmed")]
+fn confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled_without_published_rows() {
+    let answer = request_rolled_back_id("", &format_spilled_insert("unpublished"));
+    assert!(answer.is_err(), "N170: the id of a rolled-back savepoint is confirmed");
 }
 
 #[test]

@@ -143,6 +143,11 @@ impl Tables {
         self.check.ineffective_xids.contains(&xid)
     }
 
+    /// Returns whether the transaction `xid`, which commits in the batch, has a rollback without a Stream Abort.
+    pub fn has_unreported_rollback(&self, xid: u32) -> bool {
+        self.is_ineffective(xid) || self.check.unreported_rollback_xids.contains(&xid)
+    }
+
     pub fn has_target(&self) -> bool {
         self.mappings.target.is_some()
     }
