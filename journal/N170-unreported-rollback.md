@@ -12,3 +12,6 @@ transaction changed are copied. Undoing the changes late was rejected, since lat
 **Test.** `omit_the_changes_of_a_rolled_back_savepoint_that_was_spilled_to_disk`.
 
 **Cost and limits.** A query per streamed commit, and a copy after such a rollback.
+
+**Open.** A logical message names only its top-level transaction, so such a savepoint is invisible if it changed no published row. A [mutation id](commit-identity.md) from within it is
+confirmed: `confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled_without_published_rows` is an expected failure.

@@ -32,3 +32,17 @@ Up to four more checkpoint rows for each batch. With one, `confirm_a_streamed_co
 After a failover to a lagging standby, the surviving commits above the last past anchor that it has are unknown, where the
 scan had proven them. That is at most part of one batch if the standby lacks up to 16 anchors, and otherwise up to an eighth of its lag. The anchors reach back 262,144 records, or 200 s at the highest rate. Only the newest loss is remembered as proven.
 A commit that reaches the log through a reload's snapshot is never decoded, so its id is unknown.
+
+## Independent test
+
+A model that had not written the code tested it on running clusters, each case with PostgreSQL 15 or 18.
+
+**Held.** Aborted and prepared transactions; non-transactional messages; empty, repeated, binary and 30 MB ids; a takeover, a restart, a reload and a table copy; a backend crash with
+`synchronous_commit = off`; four failovers among three diverged servers; a restored disk and a new server; the TypeScript client's waits; concurrent retries of a failover while both primaries were killed.
+
+**Broke.** The id of a rolled-back savepoint was confirmed if PostgreSQL had streamed it, since `pgoutput` gives a message the id of the top-level transaction. A Stream Abort now discards the
+transaction's earlier ids, and an [unreported rollback](N170-unreported-rollback.md) all of them (`confirm_no_id_of_a_rolled_back_savepoint_that_was_streamed` and `..._spilled`).
+An id from before the savepoint is then unknown too. Also, `mutation_id=%FF` was confirmed by a commit with the id U+FFFD, and now gets status 400.
+
+**Not built,** for the open case of N170: confirming a streamed id only if a surviving published row follows it in its segment, which makes the last statement of every large transaction unknown;
+and reading the subtransaction from the message's WAL record, which needs physical replication.
