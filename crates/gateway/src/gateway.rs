@@ -451,6 +451,13 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         self.enqueue_woken_connections();
         let services = &mut self.services;
         let lowest_frontier = services.engines.get_lowest_frontier();
+        // A queued connection may have a cursor that has just left its link, which `lowest_frontier` then omits.
+        for id in &self.queued_connections {
+            self.connections
+                .get_mut(*id)
+                .into_iter()
+                .for_each(|connection| connection.watch_detached_cursors(services));
+        }
         let mut ids = std::mem::take(&mut services.watched_connections);
         if services.freshness.is_behind(lowest_frontier, LAG_THRESHOLD, services.now) {
             ids = self.connections.keys().collect();
@@ -501,7 +508,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             let Some(id) = self.queued_connections.pop_front() else { break };
             self.serve_connection(id, |connection, services| {
                 connection.is_queued = false;
-                connection.advance_version(services)
+                connection.advance_version(services)?;
+                connection.watch_unsent_change(services);
+                Ok(())
             });
         }
     }

@@ -1,7 +1,7 @@
 //! Tells a client when its connection falls behind the upstream, and when it has caught up.
 //!
 //! A connection whose cursors are all attached is as current as the frontiers of their links. So while no link lags,
-//! only the *watched* connections are checked: those that wait for a fetch or a group, and those that are not current.
+//! only the *watched* connections are checked: those that wait for a fetch or a group, hold an unsent change, or are stale.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, Services};
 use crate::Termination;
-use crate::engines::{EngineContact, VERSION_MAX};
+use crate::engines::{CursorStatus, EngineContact, Engines, VERSION_MAX};
 use crate::freshness::LAG_THRESHOLD;
 
 /// How far a connection's active subscriptions are behind.
@@ -67,8 +67,23 @@ impl Connection {
     /// Includes the connection in the next check of staleness.
     pub(super) fn watch_lag(&mut self, services: &mut Services) {
         if !std::mem::replace(&mut self.lag.is_watched, true) {
-            self.lag.frontier = self.lag.frontier.max(services.lowest_frontier);
+            // The frontiers of the links say nothing about a detached cursor.
+            if self.lag.detached_since.is_none() {
+                self.lag.frontier = self.lag.frontier.max(services.lowest_frontier);
+            }
             services.watched_connections.push(self.id);
+        }
+    }
+
+    pub fn watch_unsent_change(&mut self, services: &mut Services) {
+        if self.lag.has_unsent_change {
+            self.watch_lag(services);
+        }
+    }
+
+    pub fn watch_detached_cursors(&mut self, services: &mut Services) {
+        if self.active_subscriptions.iter().any(|subscription| subscription.get_frontier(&services.engines).is_none()) {
+            self.watch_lag(services);
         }
     }
 
@@ -96,7 +111,7 @@ impl Connection {
         }
         let has_pending_groups = !self.pending_groups.is_empty();
         let is_unchecked = was_watched && self.blocked_since.is_some();
-        let is_limited = self.lag.version_limit.is_some();
+        let is_limited = self.lag.version_limit.is_some() || self.lag.has_unsent_change;
         if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked || is_limited {
             self.watch_lag(services);
         }
@@ -125,11 +140,27 @@ impl Connection {
         // The client's rows are then still those that were reported as stale.
         let is_update_awaited = self.lag.detached_since.is_some()
             || (self.lag.has_unsent_change && services.freshness.is_behind(self.version, threshold, services.now));
-        let cause = match is_answer_overdue || self.lag.is_at_least(threshold, services) {
+        let is_change_overdue = self.lag.has_unsent_change
+            && services.freshness.is_behind(self.find_unchanged_version(&services.engines), threshold, services.now);
+        let cause = match is_answer_overdue || is_change_overdue || self.lag.is_at_least(threshold, services) {
             true => Some(services.find_stale_cause()),
             false => self.lag.reported_cause.filter(|_| is_update_awaited),
         };
         self.report_cause(services, cause);
+    }
+
+    /// Returns the highest version at which the client's rows are known to be exact: below every unsent change, and in no gap.
+    fn find_unchanged_version(&self, engines: &Engines) -> Option<Version> {
+        let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
+        let find_cursor_version = |cursor| match engines.get_cursor_status(cursor) {
+            CursorStatus::Readable { next_change: Some(Version { timeline, position }), upper, .. } => {
+                Some(upper.min(Version::new(timeline, position.saturating_sub(1))))
+            }
+            CursorStatus::Readable { upper, .. } => Some(upper),
+            _ => None,
+        };
+        let version = cursors.clone().filter_map(find_cursor_version).fold(VERSION_MAX, Version::min);
+        self.version.max(Some(engines.lower_below_gaps(cursors, version)))
     }
 
     /// Tells the client of `cause`, unless it knows it. A waiting table replaces any `cause`, `None` included.

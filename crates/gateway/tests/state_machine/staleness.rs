@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use livejoin_cluster::{Environment, Node};
-use livejoin_gateway::Termination;
+use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_protocol::attestation::UpstreamState;
 use livejoin_protocol::client::{ClientMessage, StaleCause};
 use livejoin_protocol::view::{EndCause, ViewEvent};
@@ -270,4 +270,35 @@ fn report_a_resume_or_first_result_that_waits() {
     stale_clients.into_iter().chain([active_suspending]).for_each(|client| cluster.assert_current(client));
     assert_eq!(cluster.clients[active_suspending].staleness_changes, []);
     assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"], json!([]));
+}
+
+#[test]
+fn count_the_lag_from_before_a_failover() {
+    // The failover coincides with a check of the lags in one of the two runs.
+    for start_delay_ms in [0, 100] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.run_for_ms(1000 + start_delay_ms);
+        cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(3)));
+        let engine_index = cluster.find_engine(0);
+        cluster.engines[engine_index].is_paused = true;
+        commit_for_ms(&mut cluster, 0, 2300);
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query)], "{start_delay_ms} ms");
+        cluster.run_for_ms(3000);
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query), None]);
+        cluster.assert_current(client);
+    }
+}
+
+#[test]
+fn report_a_change_that_the_update_interval_delays() {
+    for (min_update_interval_ms, expected_changes) in [(1000, vec![]), (5000, vec![Some(StaleCause::Query)])] {
+        let mut cluster = Cluster::start_with_config(GatewayConfig { min_update_interval_ms, ..Default::default() });
+        let client = cluster.add_client(&[("items", 0)]);
+        commit_for_ms(&mut cluster, 0, 2400);
+        assert_eq!(cluster.clients[client].staleness_changes, expected_changes, "{min_update_interval_ms} ms");
+        cluster.run_for_ms(3500);
+        assert_eq!(cluster.clients[client].staleness_changes.len(), 2 * expected_changes.len());
+        cluster.assert_current(client);
+    }
 }
