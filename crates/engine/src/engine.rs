@@ -374,7 +374,7 @@ impl Engine {
         }
         replica.update_takeover(self.fetches.has_takeover_backlog(), now);
         let reload_deadline = replica.reload_stale_inputs(reader, gateways, self.memory.pressure, now).then_some(now);
-        let input_deadline = replica.maintain_inputs(reader, now);
+        let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
         [step_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
     }
 

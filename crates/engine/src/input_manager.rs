@@ -200,11 +200,13 @@ impl InputManager {
         self.changed_inputs.push(input);
     }
 
-    /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard.
+    /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard. An input for which
+    /// `is_awaited` holds stays, since a fetch whose loads outlast `LEASE_DURATION` would otherwise restart them for ever.
     pub fn release_expired_inputs(
         &mut self,
         reader: &mut LogReader,
         dataflow: &Dataflow,
+        is_awaited: impl Fn(InputId) -> bool,
         now: Instant,
     ) -> Vec<InputId> {
         let mut released_inputs = Vec::new();
@@ -213,7 +215,7 @@ impl InputManager {
             if self.leases.get(&input) != Some(&time) {
                 continue;
             }
-            if dataflow.list_readers(input).is_empty() {
+            if dataflow.list_readers(input).is_empty() && !is_awaited(input) {
                 self.record_change(input);
                 self.leases.remove(&input);
                 self.stale.remove(&input);

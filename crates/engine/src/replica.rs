@@ -1,5 +1,6 @@
 //! The state that the engine derives from one continuous reading of the log: rows, plans and views.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use livejoin_store::BaseVersion;
 use crate::backlog::{Backlog, VersionRange};
 use crate::bases::{BaseEvent, Bases};
 use crate::engine::EngineConfig;
+use crate::fetches::Fetches;
 use crate::gateways::{Gateways, Subscriber};
 use crate::input_manager::InputManager;
 use crate::metrics::EngineMetrics;
@@ -238,8 +240,12 @@ impl Replica {
     }
 
     /// Releases the inputs whose lease has expired, and starts background work. Returns when to call again.
-    pub fn maintain_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
-        for input in self.inputs.release_expired_inputs(reader, &self.dataflow, now) {
+    pub fn maintain_inputs(&mut self, reader: &mut LogReader, fetches: &Fetches, now: Instant) -> Option<Instant> {
+        let released_inputs = {
+            let awaited_inputs = LazyCell::new(|| fetches.collect_awaited_inputs(&self.application));
+            self.inputs.release_expired_inputs(reader, &self.dataflow, |input| awaited_inputs.contains(&input), now)
+        };
+        for input in released_inputs {
             self.cancel_replacement(reader, input);
             assert!(self.discard_input(input).is_empty(), "input {input:?} has views but no plan");
         }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::Role;
+use livejoin_cluster::{Member, MemberState, Role};
 use livejoin_data::{PartitionId, StreamId, TableId};
 use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
+use livejoin_test_network::{LinkLimits, get_address};
 
 #[test]
 fn load_gained_partitions_only_after_the_failover() {
@@ -136,4 +137,39 @@ fn send_a_delta_once_to_each_gateway_whatever_the_number_of_tabs() {
         [end[0] - start[0], end[1] - start[1]]
     });
     assert_eq!([few, many], [[20, 60]; 2]);
+}
+
+#[test]
+fn finish_a_load_that_outlasts_the_lease_of_its_input() {
+    let config = SimulationConfig { partition_count: 1, team_count: 1, tab_count: 1, ..Default::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let create_issue =
+        |id: i64| Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, 7), (Column::Priority, 1)]);
+    simulation.writers.add_transaction(&mut simulation.history, (1..=8000).map(create_issue).collect());
+    // Releases what an engine has loaded before it knew the others.
+    simulation.run_for(Duration::from_secs(35));
+
+    let mut engines = simulation.cluster.list_nodes(Role::Engine);
+    let engine = engines.find(|node| simulation.cluster.get_status(*node)["input_count"] == 0).unwrap();
+    simulation.cluster.network.limit_links(engine, LinkLimits { bytes_per_second: 2_000, extra_delay: Duration::ZERO });
+    // The gateways know and reach only this engine, which does not own the partition.
+    let members = [Member {
+        name: simulation.cluster.hosts[engine].name.clone(),
+        zone: String::new(),
+        machine: String::new(),
+        address: get_address(engine),
+        state: MemberState::Ready,
+    }];
+    for gateway in simulation.cluster.list_nodes(Role::Gateway) {
+        let (process, mut endpoint) = simulation.cluster.access_process(gateway).unwrap();
+        process.get_node_mut().handle_members(&mut endpoint, &members);
+        let owners = simulation.cluster.list_nodes(Role::Engine).filter(|node| *node != engine);
+        simulation.cluster.network.block_directions(owners.map(|owner| (owner, gateway)));
+    }
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.run_for(Duration::from_secs(40));
+    assert!(simulation.find_staleness(0).is_some(), "the load has ended within its lease");
+    simulation.run_for(Duration::from_secs(160));
+    assert_eq!(simulation.find_staleness(0), None);
 }

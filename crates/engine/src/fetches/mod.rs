@@ -21,10 +21,12 @@ mod table;
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId, MemoryPressure};
-use livejoin_data::PartitionId;
+use livejoin_data::{InputId, PartitionId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::Fetch;
 use livejoin_reader::LogReader;
+use livejoin_sql::Application;
+use rustc_hash::FxHashSet;
 
 use self::answer::send_answer;
 use self::attempt::{Attempt, Turn};
@@ -92,6 +94,15 @@ impl Fetches {
     /// Yields the fetches that may need an input that is not loaded, starting with those that wait for one.
     pub fn iter_blocked_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
         self.table.iter_blocked_fetches()
+    }
+
+    /// Returns every input of the fetches of `iter_blocked_fetches`, loaded or not.
+    pub fn collect_awaited_inputs(&self, application: &Application) -> FxHashSet<InputId> {
+        let list_inputs = |PendingFetch { request, .. }: &PendingFetch| {
+            let query = application.get_query_by_fingerprint(request.query_fingerprint)?;
+            Some(query.get_inputs(query.get_partition(&request.parameters)))
+        };
+        self.iter_blocked_fetches().filter_map(list_inputs).flatten().collect()
     }
 
     #[inline]
