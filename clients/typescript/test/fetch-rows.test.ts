@@ -273,6 +273,25 @@ describe("the version of a fetchRows answer", () => {
     expect(answers).toEqual([...answers].sort((left, right) => left.position - right.position));
   });
 
+  test("marks an answer as stale after a wait of 2 s for a repeated request", async () => {
+    const { client, fetchMock } = createFetchingClient();
+    fetchMock.mockImplementation((_url, request) => {
+      const response = Response.json({ version: [1, Date.now()], log_tag: 7, columns: [], rows: [] });
+      const delayMs = (request?.body as string).includes("slow") ? 3_000 : 0;
+      return new Promise((resolve) => setTimeout(resolve, delayMs, response));
+    });
+    const answers: { isOld: boolean; isMarked: boolean }[] = [];
+    void client.fetchRows("slow", {});
+    for (let pollCount = 0; pollCount < 16; pollCount++) {
+      await vi.advanceTimersByTimeAsync(700);
+      void client.fetchRows("fast", {}).then(({ version, staleness }) => {
+        answers.push({ isOld: Date.now() - version[1] >= 2_000, isMarked: staleness !== undefined });
+      });
+    }
+    expect(answers.some(({ isOld }) => isOld)).toBe(true);
+    expect(answers.filter(({ isOld, isMarked }) => isOld !== isMarked)).toEqual([]);
+  });
+
   test("delays no error of another log", async () => {
     const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient(8);
     await fetchAtVersion([1, 30], 8);
