@@ -511,6 +511,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N990 | fixed | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
 | N991 | fixed | [an engine adopts its link's delay after a silence of the writer or the log](N991-silence-hides-a-delay.md) |
 | N993 | fixed | [after a pause, an old update can precede `stale`](N993-old-update-precedes-stale.md) |
+| N1100 | fixed | [a failover restarted the 2 s until `stale`](N1100-failover-restarts-the-lag.md) |
+| N1101 | fixed | [a change that the gateway held back was no lag](N1101-unsent-change-is-no-lag.md) |
+| N1102 | fixed | [a one-shot answer aged in the client without `staleness`](N1102-answer-ages-in-the-client.md) |
+| N1103 | fixed | [a load of over 30 s outlasted its lease, and never ended](N1103-load-outlasts-its-lease.md) |
 | E2 | fixed | [a constant delay was forgotten after a minute](E2-constant-delay.md) |
 | V1 | fixed | [a tab was live while its resume waited](V1-live-while-a-resume-waits.md) |
 | N1002 | **open** | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |

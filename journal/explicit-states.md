@@ -66,3 +66,8 @@ the trigger. N961 bounds bytes and N1001 the delay of a cheap view, so one desig
   send windows and the evaluation slots each have a fair queue of ids with another unit of cost. A pool of reservations should replace `Blocker::Memory` and `AwaitingEvaluationSlot`.
 - **A new blocker** is either a threshold in `is_threshold_reached`, or an event in both `apply_events` and `get_deadline`.
 - **Resumes.** `PastResults` takes a `PastRequest` and returns a `PastResponse`, and knows nothing else of fetches. It, `resume.rs` and three states can be replaced together.
+
+## An independent test
+
+Another model found no lost wake-up: neither in 48 deploys with 8 rewinds and 8 killed engines among resuming tabs, nor in 30 simulated seeds that also changed the memory pressure
+every 75 ms. An expiring lease woke its fetch, but [restarted its load](N1103-load-outlasts-its-lease.md). N640's test still reaches its case: without the check for an unchanged result, it fails with a reset.

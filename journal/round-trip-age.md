@@ -38,3 +38,12 @@ The cause of staleness still travels one way, as `WriterStatus`. It never makes 
 The simulation compares every result without `stale`, and the rows at every `current`, with the commit times of its own model of the log.
 Its first version counted a commit from when a log server had applied it, and failed on one seed: a one-way partition kept that from the simulated primary for 0.2 s. No client had an
 acknowledgement meanwhile, so the check now counts from that.
+
+## An independent test
+
+Another model compared tabs and one-shot answers with the times of acknowledged commits, on processes behind delaying proxies, with both writers.
+
+- **Held:** delays of 3 to 4 s in either direction at the log servers or engines, and from PostgreSQL; pauses of each role, of all nodes and of the walsender; kills; and takeovers during a delay.
+  A member that was revoked during a pause of 34 s got no rows.
+- **No false `stale`:** with 12 engines and 8 gateways on four cores, with 50 ms each way on every link, or with one slow, paused or killed engine or log server.
+- **Broke:** no round trip, but what follows it: [N1100](N1100-failover-restarts-the-lag.md), [N1101](N1101-unsent-change-is-no-lag.md) and [N1102](N1102-answer-ages-in-the-client.md).
