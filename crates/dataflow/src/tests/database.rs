@@ -22,11 +22,14 @@ pub fn get_record_number(version: Version) -> usize {
 type Bytes = Rc<[u8]>;
 
 #[derive(Clone, Default)]
-pub struct Snapshot(BTreeMap<(TableId, Bytes), Bytes>);
+pub struct Snapshot {
+    rows: BTreeMap<(TableId, Bytes), Bytes>,
+    pub initial_time_us: Option<i64>,
+}
 
 impl Snapshot {
     pub fn iter_rows(&self, table: TableId) -> impl Iterator<Item = Row<'_>> {
-        self.0.iter().filter(move |((row_table, _), _)| *row_table == table).map(|(_, row)| Row::new(row))
+        self.rows.iter().filter(move |((row_table, _), _)| *row_table == table).map(|(_, row)| Row::new(row))
     }
 }
 
@@ -70,8 +73,8 @@ impl Database {
             let words: Vec<_> = statement.split_whitespace().collect();
             if let ["tick", seconds] = words[..] {
                 let row: Option<Bytes> = seconds.parse().ok().map(|it: i64| encode_clock_row(it * 1_000_000).into());
-                snapshot.0.remove(&(CLOCK_TABLE, CLOCK_KEY.into()));
-                snapshot.0.extend(row.clone().map(|row| ((CLOCK_TABLE, CLOCK_KEY.into()), row)));
+                snapshot.rows.remove(&(CLOCK_TABLE, CLOCK_KEY.into()));
+                snapshot.rows.extend(row.clone().map(|row| ((CLOCK_TABLE, CLOCK_KEY.into()), row)));
                 writes.push(Write { position, stream: CLOCK_STREAM, key: CLOCK_KEY.into(), row });
                 continue;
             }
@@ -92,12 +95,12 @@ impl Database {
                 None => encode_key(values).into(),
             };
             let get_stream = |row: &Bytes| self.schema.get_stream(table, Row::new(row));
-            let old_stream = snapshot.0.remove(&(table.id, key.clone())).as_ref().map(get_stream);
+            let old_stream = snapshot.rows.remove(&(table.id, key.clone())).as_ref().map(get_stream);
             let new_stream = row.as_ref().map(get_stream);
             let deleted_stream = old_stream.filter(|_| old_stream != new_stream);
             writes.extend(deleted_stream.map(|stream| Write { position, stream, key: key.clone(), row: None }));
             writes.extend(new_stream.map(|stream| Write { position, stream, key: key.clone(), row: row.clone() }));
-            snapshot.0.extend(row.map(|row| ((table.id, key), row)));
+            snapshot.rows.extend(row.map(|row| ((table.id, key), row)));
         }
         self.snapshots.push(snapshot);
         self.writes.push(writes);

@@ -147,8 +147,10 @@ impl Fixture {
     }
 
     pub fn new(application: Arc<Application>, limits: Limits) -> Self {
+        let mut database = Database::new(application.get_schema().clone());
+        database.snapshots[0].initial_time_us = application.initial_time_us;
         Self {
-            database: Database::new(application.get_schema().clone()),
+            database,
             dataflow: Dataflow::new(application.clone(), [7; 16], limits),
             application,
             store: Store::default(),

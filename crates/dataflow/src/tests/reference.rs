@@ -198,7 +198,8 @@ impl Evaluator<'_> {
                 Ok(rows)
             }
             Operator::TimeWindow { bounds } => {
-                let time = self.snapshot.iter_rows(CLOCK_TABLE).next().map_or(Datum::Null, |row| row.get(0));
+                let initial_time = self.snapshot.initial_time_us.map_or(Datum::Null, Datum::TimestampTz);
+                let time = self.snapshot.iter_rows(CLOCK_TABLE).next().map_or(initial_time, |row| row.get(0));
                 let mut row = extend_row(bindings, [(bounds[0].now, Value::new(time))]);
                 for bound in bounds {
                     let value = Some(evaluate_scalar(&bound.value, &row)).filter(|it| !is_error(it)).ok_or(Failure)?;

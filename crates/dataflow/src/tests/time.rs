@@ -1,8 +1,9 @@
 //! What ticks cost. The seeded schedules of `properties` cover their exactness.
 
 use livejoin_data::CLOCK_INPUT;
+use livejoin_sql::Application;
 
-use super::fixture::Fixture;
+use super::fixture::{Fixture, compile_application};
 
 /// `priority` is a Unix time in seconds.
 fn create_fixture(sql: &str, priorities: impl Iterator<Item = i64>) -> Fixture {
@@ -87,5 +88,20 @@ fn release_the_expired_rows_that_a_page_has_passed_over() {
         measure_tick(&mut fixture, second);
         let row_count = fixture.dataflow.get_statistics().intermediate_row_count;
         assert!(row_count < 120, "{row_count} rows at {second}");
+    }
+}
+
+#[test]
+fn use_the_initial_time_of_the_application_while_the_clock_has_no_row() {
+    let sql =
+        "-- name: main\nSELECT id FROM issues WHERE team_id = 1 AND priority < extract(epoch FROM now())::integer;";
+    let mut application = Application::clone(&compile_application(sql));
+    application.initial_time_us = Some(15_000_000);
+    let mut fixture = Fixture::new(application.into(), Default::default());
+    fixture.commit("put issues 1 1 1 7 open 10; put issues 2 1 1 7 open 20");
+    let view = fixture.subscribe("main", "");
+    for (statement, expected_row_count) in [("put issues 3 1 1 7 open 90", 1), ("tick 25", 2), ("tick NULL", 1)] {
+        fixture.commit(statement);
+        assert_eq!(fixture.format_result(view).matches(char::is_numeric).count(), expected_row_count, "{statement}");
     }
 }

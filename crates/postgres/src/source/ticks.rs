@@ -24,13 +24,13 @@ impl Commit {
 }
 
 impl Ingest<'_> {
-    /// Returns the value of `now()` for `commit`. The time of a replication origin lies between the previous one and PostgreSQL's own.
+    /// Returns the value of `now()` for `commit`. A replication origin can give a commit any timestamp, also without a
+    /// message that says so. So only PostgreSQL's own clock moves the time back, and it is the upper bound.
     pub(super) fn get_clock_unix_time_us(&self, commit: &Commit, kind: CommitKind) -> i64 {
-        if !kind.may_have_origin {
-            return commit.get_unix_time_us();
-        }
         let send_time_us = kind.send_time_us.saturating_add(POSTGRES_EPOCH_UNIX_US);
-        let previous_time_us = read_clock(self.replica.get_store()).unwrap_or(0);
+        let previous_time_us = read_clock(self.replica.get_store())
+            .or_else(|| self.replica.get_application()?.initial_time_us)
+            .unwrap_or(0);
         commit.get_unix_time_us().max(previous_time_us).min(send_time_us)
     }
 
