@@ -80,6 +80,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Tail latency and CPU time of the read path](read-path.md)
 - [The runs at peak](peak-load.md)
 - [What the bug fixes cost](cost-of-fixes.md)
+- [What exactness costs at peak](cost-of-exactness.md)
 
 ## Correctness
 
