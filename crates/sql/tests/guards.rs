@@ -366,6 +366,69 @@ fn accept_a_guarded_parameter_that_is_a_key() {
 }
 
 #[test]
+fn refuse_a_table_that_is_not_joined_to_the_guarded_rows() {
+    let queries = [
+        "SELECT path FROM projects p, issues i WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON i.id = :issue WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = project_id WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id OR :all WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id OR is_public AND :all WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = coalesce(:other, p.id) WHERE p.id = :id",
+        "SELECT path FROM projects p, (SELECT :shift::int) v (n), issues i WHERE p.id = :id AND project_id = p.id + n",
+        "SELECT path FROM projects p LEFT JOIN issues i ON project_id = :other WHERE p.id = :id",
+        "SELECT path FROM projects p LEFT JOIN issues i ON origin_id NOT IN (SELECT :other::int) WHERE p.id = :id",
+        "SELECT (SELECT path FROM issues i WHERE id = :issue) FROM projects WHERE id = :id",
+        "SELECT owner_id || path AS text FROM projects p, issues i WHERE p.id = :id",
+        "SELECT path FROM issues i WHERE EXISTS (SELECT FROM projects WHERE id = :id)",
+        "SELECT path FROM projects p, issues i LEFT JOIN members ON project_id = :id WHERE p.id = :id",
+        "SELECT path FROM projects p, issues i WHERE p.id = :id AND NOT EXISTS (SELECT $own AND id = i.id)",
+        "SELECT id, path $own UNION ALL SELECT p.id, path FROM projects p, issues i WHERE p.id = :id",
+        "SELECT * FROM (SELECT project_id, lag(path) OVER (ORDER BY id) FROM issues i) s WHERE project_id = :id",
+        "WITH RECURSIVE tree AS (SELECT id $own UNION SELECT i.id FROM tree, issues i WHERE i.id = :issue)
+         SELECT id FROM tree",
+    ];
+    let is_refused = |query: &&str| find_key_error(query).is_some_and(|it| it.contains("does not join \"i\""));
+    assert_eq!(Vec::from_iter(queries.into_iter().filter(|query| !is_refused(query))), [""; 0]);
+}
+
+#[test]
+fn accept_a_table_that_is_joined_to_the_guarded_rows_or_to_a_claim() {
+    let queries = [
+        "SELECT path FROM projects p, issues i WHERE p.id = :id AND project_id = p.id AND i.id = :issue",
+        "SELECT path FROM projects p JOIN issues i ON path LIKE owner_id || '%' WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id OR project_id IS NULL WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues ON project_id = p.id OR origin_id = p.id AND :moved WHERE p.id = :id",
+        "SELECT path $own AND origin_id = :other OR origin_id = :id AND project_id = :other",
+        "SELECT path FROM issues LEFT JOIN projects p ON p.id = project_id WHERE p.id = :id",
+        "SELECT c.path FROM issues c LEFT JOIN issues i ON i.id = c.origin_id
+         LEFT JOIN projects p ON p.id = i.project_id WHERE p.id = :id",
+        "SELECT path FROM issues c WHERE (SELECT project_id FROM issues WHERE id = c.origin_id) = :id",
+        "SELECT path, (SELECT is_admin FROM members WHERE user_id = :jwt_sub) $own",
+        "SELECT path $own AND origin_id NOT IN (SELECT origin_id FROM issues WHERE path = :path)",
+        "SELECT path $own AND (:all OR origin_id IN (SELECT origin_id FROM issues WHERE path = :path))",
+        "SELECT path $own AND id >= ALL (SELECT origin_id FROM issues)",
+        "SELECT count(*) FILTER (WHERE origin_id IN (SELECT origin_id FROM issues WHERE path = :path)) $own",
+        "SELECT path $own AND origin_id = (SELECT id FROM projects WHERE owner_id = :owner)",
+        "SELECT path $own AND (:all OR origin_id = (SELECT id FROM projects WHERE owner_id = :jwt_sub))",
+        "SELECT total FROM projects p LEFT JOIN (SELECT project_id, count(*) AS total FROM issues GROUP BY 1) s
+         ON project_id = p.id WHERE p.id = :id",
+        "SELECT i.path FROM projects p JOIN issues i ON i.id = (SELECT max(id) FROM issues WHERE project_id = p.id)
+         WHERE p.id = :id",
+        "SELECT path FROM projects p, LATERAL (SELECT path FROM issues WHERE project_id = p.id ORDER BY id LIMIT :size) s
+         WHERE p.id = :id",
+        "SELECT owner_id FROM (SELECT origin_id $own UNION SELECT 0) s JOIN projects p ON p.id = origin_id
+         WHERE EXISTS (SELECT $own)",
+        "SELECT lag(path) OVER (ORDER BY id) $own",
+        "SELECT * FROM (SELECT project_id, lag(path) OVER (PARTITION BY project_id ORDER BY id) FROM issues) s
+         WHERE project_id = :id",
+        "SELECT * FROM (SELECT project_id, rank() OVER (ORDER BY id) FROM issues) s WHERE project_id = :id",
+        "WITH RECURSIVE tree AS (SELECT id $own UNION SELECT i.id FROM tree JOIN issues i ON origin_id = tree.id)
+         SELECT path FROM tree JOIN issues USING (id)",
+    ];
+    assert_eq!(Vec::from_iter(queries.into_iter().filter_map(|query| Some((query, find_key_error(query)?)))), []);
+}
+
+#[test]
 fn refuse_a_stored_guard_that_selects_a_column_with_only_its_queries() {
     let stored = compile_guarded("-- allow: is_member", "SELECT 1 $members").unwrap().encode();
     let stored = String::from_utf8(stored).unwrap().replace("SELECT 1 FROM", "SELECT * FROM");

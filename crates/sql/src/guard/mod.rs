@@ -4,6 +4,7 @@
 //!
 //! 1. A guard selects only constants ([`columns`]), so its only outcome is whether it has a row.
 //! 2. The query uses a guarded parameter as a key ([`key_uses`]), so a value selects only the rows that are equal to it.
+//!    Each other table is joined to those rows or to a claim ([`joins`]).
 //! 3. The guard must also pass for each element of a guarded array ([`elements`]), so an array reads only the keys that
 //!    the client could read one at a time.
 //!
@@ -13,7 +14,9 @@
 //! itself, and that passes [`optional_claims`].
 
 mod columns;
+mod definitions;
 mod elements;
+mod joins;
 mod key_uses;
 mod optional_claims;
 mod rows;
@@ -100,8 +103,28 @@ pub(crate) fn apply_guard(
             guarded.guard_array_indexes.push(guard_index);
         }
     }
+    if guard.parameters.iter().any(|it| it.claim.is_none() && !declared_names.contains(&it.name)) {
+        check_joins(&guarded, block, &guard, location)?;
+    }
     share_defaults(&guarded, &mut guard, location)?;
     Ok(guarded.attach_guard(guard))
+}
+
+fn check_joins(guarded: &Query, block: &Block, guard: &Query, location: Location) -> Result<()> {
+    let (tested, untested) = guarded.plan.parameters.iter().partition(|variable| {
+        let Parameter { name, claim, .. } = &guarded.parameters[variable.get_index()];
+        claim.is_some() || guard.parameters.iter().any(|parameter| parameter.name == *name)
+    });
+    let Some(table) = joins::find_unjoined_table(block, tested, untested) else { return Ok(()) };
+    bail!(
+        location,
+        "query \"{}\" does not join \"{}\" to the rows that guard query \"{}\" permits, so a client may read its \
+         other rows; join it by a condition without unguarded parameters, before any window function reads it, or \
+         read it in a separate query",
+        guarded.name,
+        table.alias,
+        guard.name
+    );
 }
 
 /// Gives the parameters that `guard` has in common with `guarded` the defaults of `guarded`.

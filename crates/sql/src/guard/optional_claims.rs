@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use livejoin_data::{AggregateFunction, Comparison, Function};
 
+use super::definitions::split_quantified_subquery;
 use crate::binder::BoundStatement;
 use crate::defaults::DefaultDeclaration;
 use crate::error::{Result, bail};
@@ -122,11 +123,8 @@ impl ClaimAnalysis {
         if !std::ptr::eq(condition, expression) {
             return combine_conditions(self.analyze_scalar(condition));
         }
-        // This is the form of `IN (query)`. Its test for NULL is not the author's, and never makes it true.
-        if let (Function::Case, [has_match, matched, _, unknown, unmatched]) = (function, operands)
-            && [matched, unmatched] == [&Scalar::new_boolean(true), &Scalar::new_boolean(false)]
-            && unknown.as_literal().is_some_and(|datum| datum.is_null())
-        {
+        // The test for NULL of `IN (query)` is not the author's, and never makes it true.
+        if let Some((has_match, _)) = split_quantified_subquery(expression) {
             return combine_conditions(self.analyze_scalar(has_match));
         }
         let (function, operands, is_negated) = match (function, operands) {
