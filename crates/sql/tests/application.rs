@@ -362,7 +362,16 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         CREATE TABLE plans (id int PRIMARY KEY);";
     let compile_query =
         |sql: &str| compile_with_config(schema_sql, sql, "[row_level_security]\nreplaced_by_queries = [\"rooms\"]");
-    for sql in ["SELECT * FROM rooms WHERE id = :id", "SELECT id FROM plans WHERE id IN (SELECT id FROM rooms)"] {
+    for sql in [
+        "SELECT * FROM rooms WHERE id = :id",
+        "SELECT id FROM plans WHERE id IN (SELECT id FROM rooms)",
+        "SELECT id, id = :jwt_room AS is_own FROM rooms",
+        "SELECT id FROM rooms ORDER BY id = :jwt_room DESC LIMIT 10",
+        "SELECT * FROM (SELECT id, id = :jwt_room AS is_own FROM rooms ORDER BY id LIMIT 10) s WHERE id = :id",
+        "SELECT r.id FROM rooms r LEFT JOIN plans p ON p.id = r.id AND p.id = :jwt_plan",
+        "SELECT id, EXISTS (SELECT FROM plans WHERE id = :jwt_plan) AS has_plan FROM rooms",
+        "SELECT id FROM rooms WHERE id = :jwt_room UNION SELECT id FROM rooms WHERE id = :id",
+    ] {
         assert!(compile_query(sql).is_err_and(|message| message.contains("-- allow: public")), "{sql}");
     }
     let guard = "SELECT 1 FROM rooms WHERE id = :id";
@@ -370,6 +379,18 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         ("SELECT * FROM plans", false),
         ("-- allow: public\nSELECT * FROM rooms", false),
         ("SELECT * FROM rooms WHERE id = :jwt_room", false),
+        ("SELECT * FROM rooms WHERE :jwt_is_admin", false),
+        ("SELECT * FROM rooms WHERE id IN (SELECT id FROM plans WHERE id = :jwt_plan)", false),
+        ("SELECT * FROM rooms WHERE id IN (SELECT id FROM plans WHERE id = :jwt_plan UNION SELECT 0)", false),
+        ("SELECT * FROM rooms WHERE id = 0 OR EXISTS (SELECT FROM plans WHERE id = :jwt_plan)", false),
+        ("SELECT id FROM (SELECT id, id = :jwt_room AS is_own FROM rooms) s WHERE is_own", false),
+        ("SELECT id FROM rooms GROUP BY id HAVING count(*) FILTER (WHERE id = :jwt_room) > 0", false),
+        ("SELECT id, (SELECT count(*) FROM rooms WHERE id = :jwt_room) FROM plans", false),
+        (
+            "WITH RECURSIVE tree AS (SELECT id FROM plans WHERE id = :jwt_plan
+              UNION SELECT r.id FROM tree JOIN rooms r ON r.id = tree.id + 1) SELECT id FROM tree",
+            false,
+        ),
         (&format!("-- allow: is_room\nSELECT * FROM rooms WHERE id = :id;\n-- name: is_room\n{guard}"), true),
         (&format!("-- allow: public\nSELECT * FROM rooms WHERE id = :id;\n-- name: public\n{guard}"), true),
     ] {
