@@ -1,6 +1,6 @@
 //! Which table or type an SQL name refers to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,9 @@ pub struct Names {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search_path: Option<String>,
     pub tables: Vec<ObjectName>,
+    /// By name, the schema that a visible table was deployed with, while another schema supplies it in its absence.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub absent_table_schemas: BTreeMap<String, String>,
     pub types: Vec<ObjectName>,
     /// The keys of the tables that are declared with `PARTITION BY`, and so have no rows of their own.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]

@@ -27,6 +27,9 @@ pub(crate) struct Catalog {
     pub lsn: u64,
     pub publication: Option<Publication>,
     pub tables: Vec<CatalogTable>,
+    /// See [`Names::absent_table_schemas`].
+    #[serde(default)]
+    pub absent_table_schemas: BTreeMap<String, String>,
     #[serde(skip)]
     pub settings: UpstreamSettings,
     #[serde(skip)]
@@ -167,8 +170,10 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 
 /// Returns an SQL literal of a JSON object with the search path of `schema`, and the [schema, name] of its visible tables.
 fn format_table_bindings(schema: &Schema) -> String {
-    let visible_tables = schema.names.iter().flat_map(|names| &names.tables).filter(|table| table.is_visible);
-    let names = Vec::from_iter(visible_tables.map(|table| (&table.schema, &table.name)));
+    let names = Vec::from_iter(schema.names.iter().flat_map(|names| {
+        let visible_tables = names.tables.iter().filter(|table| table.is_visible);
+        visible_tables.map(|table| (names.absent_table_schemas.get(&table.name).or(table.schema.as_ref()), &table.name))
+    }));
     let search_path = schema.names.as_ref().and_then(|names| names.search_path.as_ref());
     quote_literal(&json!({"search_path": search_path, "names": names}).to_string())
 }
@@ -251,6 +256,7 @@ impl Catalog {
         Names {
             database: Some(self.database.clone()),
             search_path: self.search_path.clone(),
+            absent_table_schemas: self.absent_table_schemas.clone(),
             tables: self.tables.iter().map(|table| table.sql_name.build_object_name(&table.name)).collect(),
             types: enum_names.into_iter().map(|(key, name)| name.build_object_name(key)).collect(),
             domain_array_columns: (self.tables.iter())

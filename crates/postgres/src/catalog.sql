@@ -37,6 +37,10 @@ WITH publication AS (
 SELECT json_build_object(
     'database', current_database(),
     'search_path', (TABLE role_path),
+    'absent_table_schemas', (
+        SELECT coalesce(json_object_agg(table_name, schema_name), '{}')
+        FROM bound JOIN pg_class c ON relname = table_name JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE nspname <> schema_name AND c.oid IN (TABLE visible)),
     'lsn', pg_current_wal_insert_lsn() - '0/0',
     'publication', (
         SELECT json_build_object(

@@ -37,6 +37,26 @@ fn keep_the_schema_of_a_table_name_until_the_next_deploy() {
 }
 
 #[test]
+fn return_to_the_deployed_schema_of_a_table_name_after_an_absence() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);
+        CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items INCLUDING ALL); INSERT INTO items VALUES (100, 1)",
+    );
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items ORDER BY id", SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    for (sql, expected_id) in [
+        ("ALTER TABLE postgres.items RENAME TO renamed", "1"),
+        ("ALTER TABLE public.items ADD note text; UPDATE public.items SET id = 2", "2"),
+        ("ALTER TABLE postgres.renamed RENAME TO items", "100"),
+        ("DROP TABLE postgres.items", "2"),
+        ("CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL); INSERT INTO items VALUES (101, 1)", "101"),
+    ] {
+        database.execute(sql);
+        recorder.wait_for_rows(&cluster, &vec![vec![expected_id.to_owned()]]);
+    }
+}
+
+#[test]
 fn keep_a_standby_ready_if_a_shadowing_table_does_not_fit_the_query() {
     let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
     let arguments = ["--log-servers=1", "--primaries=2", "--engines=1"];

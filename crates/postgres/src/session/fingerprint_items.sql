@@ -18,6 +18,11 @@
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_publication WHERE pubname = :publication
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_event_trigger WHERE evtname = :event_trigger
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE proname = :event_trigger
+    -- The tables :substitute_ids are read in the absence of a table with the same name, which may return.
+    UNION ALL SELECT c.oid, '0', unnest(ARRAY(
+            SELECT concat_ws(' ', relnamespace::regnamespace, has_schema_privilege(relnamespace, 'USAGE'))
+            FROM pg_class WHERE relname = c.relname))
+        FROM pg_class c WHERE c.oid = ANY(:substitute_ids)
     UNION ALL SELECT 1, '0', item FROM (:overload_items) overload_items
     -- The first item already depends on these rows, which are listed for their `xmax`.
     UNION ALL SELECT c.oid, n.xmax, NULL FROM pg_namespace n JOIN pg_class c ON c.relnamespace = n.oid

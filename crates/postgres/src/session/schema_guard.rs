@@ -116,6 +116,7 @@ impl SchemaGuard {
         let queries_sql = Vec::from_iter(mappings.iter().map(|it| it.application.get_queries_sql())).join("\n");
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
             .replace(":relation_ids", &relation_ids)
+            .replace(":substitute_ids", &format_id_array(mappings.iter().flat_map(|it| list_substitute_ids(it))))
             .replace(":overload_items", &build_overload_items_sql(connection, &queries_sql).await?)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
         let fingerprint_sql = include_str!("fingerprint.sql")
@@ -245,6 +246,14 @@ impl SchemaGuard {
     pub async fn check_reverts(&mut self, connection: &mut Connection) -> Result<()> {
         self.read_fingerprint(connection).await.map(drop)
     }
+}
+
+/// Returns the ids of the tables that are read in the absence of the table that their name was deployed with.
+fn list_substitute_ids(mapping: &Mapping) -> impl Iterator<Item = u32> {
+    let names = mapping.application.get_schema().names.as_ref();
+    (mapping.tables.iter().map(|table| &table.upstream))
+        .filter(move |table| names.is_some_and(|it| it.absent_table_schemas.contains_key(&table.sql_name.name)))
+        .map(|table| table.id)
 }
 
 fn parse_pending_changes(result: &QueryResult) -> Result<Vec<PendingChange>> {
