@@ -143,7 +143,7 @@ fn refuse_row_level_security_until_the_application_replaces_it() {
     fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nreplaced_by_queries = ['public.items']")
         .unwrap();
     let (is_successful, output) = crate::setup::run_check(directory.path(), &url);
-    assert!(!is_successful && output.contains("has no claim and no guard"), "{output}");
+    assert!(!is_successful && output.contains("has no guard, and no condition on a claim"), "{output}");
     crate::cluster::write_query(directory.path(), &format!("-- allow: public\n{QUERY_SQL}"));
     let cluster = Cluster::spawn(directory, &url, &[SMALL_CLUSTER, &["--postgres-slot=second"]].concat());
     cluster.wait_for_manifest();
