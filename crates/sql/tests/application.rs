@@ -478,6 +478,7 @@ fn refuse_an_ordered_sum_of_floats() {
         ("avg(id::real ORDER BY id)", true),
         ("sum(id::float8) OVER (ORDER BY id)", true),
         ("avg(id::float8) OVER (ORDER BY id ROWS 2 PRECEDING)", true),
+        ("sum(DISTINCT id::float8)", true),
         ("sum(id::float8)", false),
         ("sum(id::float8) OVER (PARTITION BY team_id)", false),
         ("max(id::float8) OVER (ORDER BY id)", false),

@@ -69,7 +69,8 @@ impl ExpressionBinder<'_, '_> {
         }
         let AggregateCall { function, mut argument, data_type } =
             resolve_row_aggregate(syntax.name, arguments, is_row, location)?;
-        check_float_order(&function, &data_type, syntax.order_by, location)?;
+        // PostgreSQL sorts the values of a DISTINCT aggregate.
+        check_float_order(&function, &data_type, syntax.is_distinct || !syntax.order_by.is_empty(), location)?;
         argument.iter().for_each(|argument| binder.record_parameter_types(argument));
         if let Some(argument) =
             argument.as_ref().filter(|argument| syntax.is_distinct && !argument.data_type.is_comparable())
@@ -130,7 +131,7 @@ impl ExpressionBinder<'_, '_> {
 pub(super) fn check_float_order(
     function: &AggregateFunction,
     result_type: &DataType,
-    order_by: &[OrderByExpr],
+    is_ordered: bool,
     location: Location,
 ) -> Result<()> {
     let name = match function {
@@ -138,11 +139,11 @@ pub(super) fn check_float_order(
         AggregateFunction::Avg => "avg",
         _ => return Ok(()),
     };
-    if *result_type == DataType::Double && !order_by.is_empty() {
+    if *result_type == DataType::Double && is_ordered {
         bail!(
             location,
-            "{name} of floating-point values with ORDER BY is not supported, since PostgreSQL rounds after each value in \
-             that order; use {name}(x::numeric)"
+            "{name} of floating-point values with ORDER BY or DISTINCT is not supported, since PostgreSQL rounds after \
+             each value in that order; use {name}(x::numeric)"
         );
     }
     Ok(())

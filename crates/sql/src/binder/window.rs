@@ -142,7 +142,12 @@ impl ExpressionBinder<'_, '_> {
         let frame = read_frame(&specification, location)?;
         let (function, data_type) = operands.bind_function(syntax, frame)?;
         if let WindowFunction::Aggregate(aggregate, _) = &function {
-            super::aggregate::check_float_order(&aggregate.function, &data_type, &specification.order_by, location)?;
+            super::aggregate::check_float_order(
+                &aggregate.function,
+                &data_type,
+                !specification.order_by.is_empty(),
+                location,
+            )?;
         }
         let mut window = operands.bind_keys(&specification)?;
         self.items = outer_items;
