@@ -30,3 +30,13 @@ This deletes the probe of names, the horizon and the bounds of the counts, and [
 **Test.** `keep_the_schema_of_a_table_name_until_the_next_deploy`, through a migration, a restart and a reload.
 
 **Cost.** A table that is meant to shadow another needs a deploy. Until then, `check`, which `up` also runs, and the test for overloads analyze the query against the shadowing table.
+
+## Tests by an independent model
+
+**Held.** Deploys that rebind the parent and then the child of a routing, under an open subscription. A restart of `up` while a shadowing table does not fit
+the query. In that state a new overload refuses nothing, and the query keeps its deployed function, as a view does.
+
+**Broke.** A table was renamed and renamed back while a later schema of the path had one with its name. The name was bound to that other table until the next
+deploy, unlike in any query or view of PostgreSQL. Failing the query during the absence would also fail a `SET SCHEMA` within the path. So the schema keeps the
+deployed binding in `absent_table_schemas`, and only then does each catalog check look for the table's return. The test is
+`return_to_the_deployed_schema_of_a_table_name_after_an_absence`.

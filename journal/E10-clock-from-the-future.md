@@ -7,3 +7,6 @@ timestamp of a replication origin can be arbitrarily old, so a commit moves the 
 attempt limited only commits with a known origin, and `keep_recent_rows_after_an_infinite_origin_time_without_an_origin_message` failed.
 
 **Test.** `follow_a_clock_that_returns_from_the_future` in `crates/primary`.
+
+**Independent test.** Another model stepped the clock back with libfaketime, by hours on PostgreSQL and by 20 minutes on the simulated primary. Open subscriptions and one-shot
+queries followed each step, and were right after a restart of the source and after a rewind to before the deploy.

@@ -8,6 +8,9 @@
 is named `public`, the line still names that guard, so no stored guard is lost. A PostgreSQL source refuses a stored query alone, when it compiles
 the stored files. The simulated primary stores no `livejoin.toml`, so there the rule applies from the next deploy.
 
+**Second fix.** An independent model showed that any use of a claim passed, as in `SELECT *, owner = :jwt_sub FROM rooms`, or in one branch of a union.
+Each use of the table now needs a condition that depends on a claim, in its own block or an enclosing one.
+
 **Not checked.** Whether the claim restricts the right rows.
 
 **Test.** `refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced` in `sql`.

@@ -7,4 +7,7 @@
 **Fix.** A `sum` or `avg` of floats is refused if it or its window has `ORDER BY`. The message names `x::numeric`. Following the order would
 add up the whole group again for each change.
 
+An independent model got the same difference with `sum(DISTINCT x)`, whose values PostgreSQL always sorts, so that is refused too. A sum over a sorted subquery
+also differs, but stays accepted: PostgreSQL does not promise that order, and the average of the last ten rows is a common query.
+
 **Test.** `refuse_an_ordered_sum_of_floats` in `sql`.

@@ -8,3 +8,5 @@ Computing `now()` would have left sequences, generated columns and users' functi
 **Limit.** An application of an older build lacks the mark until its next deploy.
 
 **Test.** `refuse_an_insert_that_omits_a_column_with_a_computed_default` in `crates/primary`.
+
+**Independent test.** Another model omitted 16 kinds of column in an insert and a bulk load, among them serial, identity, generated and domain columns. Each got its default or was refused.

@@ -29,4 +29,22 @@ The checks that a guard can be empty, and that each of its parameters reaches a 
 **Cost.** An array of n distinct elements takes n + 1 guard views. So a subscription has at most 256 elements, which is the default number of
 subscriptions per connection, and a connection 1,024. A guard without an array still takes one view. Some correct guards now need `SELECT 1` or `with`.
 
-**Not checked.** Whether the guard's condition is the intended one, and whether the query joins its other tables to the keyed rows.
+**Not checked.** Whether the guard's condition and the joins are the intended ones. That includes a guard that casts or folds the key.
+
+## Tests by an independent model
+
+**Held.** Element guards on a cluster with 2 engines, 2 gateways and 24 clients, through 95 deploys, 110 rewinds, 32 kills, about 3,000 token
+refreshes, resumes and a default array. Each of 37,774 results had the rows of its version, and a membership for every element at that version.
+
+**Broke.** Rule 2 took a key on one table for a key of the whole join. Sixteen forms were accepted that read another table freely, such as
+`JOIN issues i ON i.id = :issue`, `ON project_id = p.id OR :all`, an uncorrelated `EXISTS`, and `lag` below the key condition.
+
+| Option | Outcome |
+| --- | --- |
+| Require an equality for each join | Not built. It refuses ranges, prefixes and `OR project_id IS NULL` |
+| Require a connected graph of conditions | Not built. An outer join's `ON` connects its left side without restricting it |
+| Follow each condition only to the tables that it restricts, and only if no unguarded parameter can change it | Chosen (`guard/joins.rs`) |
+
+It refuses none of 57 application queries that were given a guard on their first key. It does refuse a cross join with a table of settings, which
+has the form of a forgotten join. The first version also refused `NOT IN`, whose test for NULL is an uncorrelated copy of the subquery.
+The test is `refuse_a_table_that_is_not_joined_to_the_guarded_rows`.
