@@ -249,8 +249,8 @@ impl Generator<'_> {
         };
         let mut sql = template.to_owned();
         if template.contains("{a}") {
-            let is_float_sum = family == Family::Float && (template.contains("sum(") || template.contains("avg("));
-            if self.random.draw_percent(20) && !is_float_sum {
+            let is_float_sum = family == Family::Float && template.starts_with("sum(");
+            if self.random.draw_percent(20) && !template.starts_with("floor") && !is_float_sum {
                 sql = sql.replacen('(', "(DISTINCT ", 1);
             }
             sql = sql.replace("{a}", &self.generate_expression(&local_scope, family, 1));
