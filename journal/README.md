@@ -1,6 +1,7 @@
 # Journal
 
 One entry per key decision, with what was tried and what failed. Start with [progress tracking](progress-tracking.md).
+[Targets](targets.md) has the current figures and the unfinished work.
 
 ## Progress, queries and rows
 
@@ -652,6 +653,5 @@ Seen once or suspected, and not examined since:
 - After `restore --timeline 5` with a running gateway, a surviving commit got `rewound`, as in [N632](N632-new-commit-before-a-requested-fork.md).
 - In the simulation, a log server with a slow disk seemed healthy and [did not open a feed](N620-restart-returns-to-a-slow-server.md) for 2.8 s.
 - On `76a3214`, an engine answered nothing for 20 s after a pause of 2 s.
-- A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
 - In one random history on a heavily overloaded machine, a healthy gateway closed two connections with 1008. The error was not kept, and a second run of that seed did not repeat it.
