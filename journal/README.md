@@ -129,7 +129,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | X8 | fixed | [the inputs of a generated column reach the log](X8-generated-column-inputs.md) |
 | X9 | fixed | [a guard discloses its columns](X9-guard-columns.md) |
 | X10 | fixed | [a part of a password is printed](X10-password-in-error.md) |
-| X11 | open | [a failed tenant condition excludes no row](X11-failed-tenant-condition.md) |
+| X11 | limit | [a failed tenant condition excludes no row](X11-failed-tenant-condition.md) |
 | A1 | fixed | [running engines kept an old enum](A1-enum-in-cast.md) |
 | A2 | fixed | [`WHERE` typed a parameter before the select list](A2-parameter-type-order.md) |
 | A3 | fixed | [`IN` converted columns to a common type](A3-in-list-of-columns.md) |

@@ -193,3 +193,27 @@ fn ignore_an_error_in_a_row_beyond_the_limit() {
     report.assert_no_failures();
     assert_eq!(report.compared_query_count, 1);
 }
+
+/// No condition can exclude field 2 before it fails, so these queries have no result that a view could show.
+#[test]
+fn find_no_postgres_plan_that_ignores_a_failed_tenant_condition() {
+    let statements = [
+        "SELECT f.id FROM fields f JOIN projects p ON p.id = f.value::int WHERE p.team_id = :team",
+        "SELECT id FROM (SELECT * FROM fields ORDER BY value::int, id LIMIT 2) f WHERE team_id = :team",
+        "SELECT n FROM (SELECT team_id, rank() OVER (ORDER BY value::int) AS n FROM fields) f WHERE team_id = :team",
+    ];
+    let rows_sql = format!("{ROWS}; UPDATE fields SET value = 'secret' WHERE id = 2");
+    let postgres = TestPostgres::start();
+    let mut client = postgres.connect();
+    client.batch_execute(&format!("{SCHEMA}; {rows_sql}")).unwrap();
+    let settings = ["hashjoin", "mergejoin", "nestloop", "seqscan", "indexscan", "sort"];
+    for mask in 0..1 << settings.len() {
+        for (index, setting) in settings.iter().enumerate() {
+            client.batch_execute(&format!("SET enable_{setting} = {}", mask >> index & 1)).unwrap();
+        }
+        for statement in statements {
+            let error = client.batch_execute(&statement.replace(":team", "1")).unwrap_err();
+            assert_eq!(error.code().unwrap().code(), "22P02", "{statement}");
+        }
+    }
+}

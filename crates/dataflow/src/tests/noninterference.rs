@@ -219,12 +219,16 @@ fn quote_no_value_of_a_row_whose_error_hides_its_tenant() {
     assert!(list_error_messages("SELECT id FROM issues ORDER BY title::int LIMIT 5")[0].contains("title"));
 }
 
-/// Issue 1 is not in project 2, but its failed key could be that of an issue which is.
+/// Issue 1 is not in project 2, but its failed value decides the result. PostgreSQL fails too, with every plan.
 #[test]
-#[should_panic(expected = "X11: a failed join key fails the views of all tenants")]
-fn ignore_a_failed_join_key_that_leads_to_the_tenant() {
-    let sql = "SELECT i.id FROM issues i JOIN issues j ON j.id = i.title::int WHERE i.id = 1 AND j.project_id = 2";
-    assert!(list_error_messages(sql).is_empty(), "X11: a failed join key fails the views of all tenants");
+fn fail_without_a_value_if_another_tenant_decides_the_result() {
+    for sql in [
+        "SELECT i.id FROM issues i JOIN issues j ON j.id = i.title::int WHERE i.id = 1 AND j.project_id = 2",
+        "SELECT n FROM (SELECT id, rank() OVER (ORDER BY title::int) AS n FROM issues) s WHERE id = 2",
+    ] {
+        let messages = list_error_messages(sql);
+        assert!(messages.len() == 1 && !messages[0].contains("title"), "{sql}: {messages:?}");
+    }
 }
 
 fn list_error_messages(sql: &str) -> Vec<String> {
