@@ -20,6 +20,7 @@ mod metrics;
 mod ownership;
 mod past_read;
 mod past_results;
+mod recent_events;
 mod record_parts;
 mod releases;
 mod replacements;

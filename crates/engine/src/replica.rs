@@ -33,6 +33,8 @@ const HISTORY_DURATION: Duration = Duration::from_secs(330);
 /// Replaces the above with a store, whose old bases serve older resumes. Changes reach the disk only once they have left
 /// the history, so a restart fetches at least these. It still covers a stream that is stalled for a minute.
 pub(crate) const STORED_HISTORY_DURATION: Duration = Duration::from_secs(90);
+/// The recent events of all views take one part in this many of `EngineConfig::history_bytes_max`, in addition to it.
+const RECENT_EVENT_BYTES_DIVISOR: usize = 4;
 const POSTPONEMENT_DURATION: Duration = Duration::from_secs(1);
 /// A takeover ends this long after its first resume, or after its backlog.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
@@ -75,7 +77,8 @@ impl Replica {
         bases: Option<Bases>,
         metrics: EngineMetrics,
     ) -> Self {
-        let (mut views, log_tag) = (Views::default(), log_id.compute_tag());
+        let mut views = Views::new(config.history_bytes_max / RECENT_EVENT_BYTES_DIVISOR);
+        let log_tag = log_id.compute_tag();
         views.set_queries(&application, log_tag);
         Self {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
@@ -379,7 +382,7 @@ impl Replica {
         let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
         let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
-            ViewEvent::Hydrated { .. } => views.record_hydration(id),
+            ViewEvent::Hydrated { version } => views.record_hydration(id, version),
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Skipped { previous, version } => {
                 metrics.skips.inc();

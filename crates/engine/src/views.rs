@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
+use crate::recent_events::{EventChain, RecentEvent, RecentEvents};
 
 struct View {
     fingerprint: u64,
@@ -22,6 +23,7 @@ struct View {
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
     past_checksum: Option<(Version, u64)>,
+    event_chain: EventChain,
     /// The slices of its next delta.
     partial_change: Option<Box<PartialChange>>,
 }
@@ -65,7 +67,6 @@ impl QueryState {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Views {
     /// Indexed by the dataflow's dense view id.
     views: Vec<Option<View>>,
@@ -74,9 +75,20 @@ pub(crate) struct Views {
     pub partition_view_counts: FxHashMap<PartitionId, usize>,
     /// The views that have got their first result since `drain_hydration_events`.
     hydration_events: Vec<ViewId>,
+    recent_events: RecentEvents,
 }
 
 impl Views {
+    pub fn new(recent_event_bytes_max: usize) -> Self {
+        Self {
+            views: Vec::new(),
+            queries: FxHashMap::default(),
+            partition_view_counts: FxHashMap::default(),
+            hydration_events: Vec::new(),
+            recent_events: RecentEvents::new(recent_event_bytes_max),
+        }
+    }
+
     /// Replaces the queries. The views of those that `application` lacks must have ended.
     pub fn set_queries(&mut self, application: &Application, log_tag: u32) {
         let mut previous = std::mem::take(&mut self.queries);
@@ -138,13 +150,16 @@ impl Views {
             is_hydrated: false,
             subscribers: SmallVec::new(),
             past_checksum: None,
+            event_chain: EventChain::default(),
             partial_change: None,
         };
         self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
     }
 
-    pub fn record_hydration(&mut self, id: ViewId) {
-        get_view(&mut self.views, id).is_hydrated = true;
+    pub fn record_hydration(&mut self, id: ViewId, version: Version) {
+        let view = get_view(&mut self.views, id);
+        view.is_hydrated = true;
+        view.event_chain = self.recent_events.start_chain(version);
         self.hydration_events.push(id);
     }
 
@@ -203,28 +218,33 @@ impl Views {
     ) {
         let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
-        let receiver_count = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas).count();
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
-            None if receiver_count == 0 => return,
             None => state.encode_change(delta),
         };
         state.delta_count += 1;
-        let subscribers = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas);
-        for (&(subscriber, _), change) in subscribers.zip(std::iter::repeat_n(change, receiver_count)) {
-            let view = subscriber.view;
+        for &(subscriber, _) in view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas) {
+            let (view, change) = (subscriber.view, change.clone());
             gateways.add_change(
                 subscriber,
                 ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change },
             );
         }
+        let event = RecentEvent::Delta { commit_unix_time_us, previous_checksum, change };
+        self.recent_events.add_event(&mut view.event_chain, version, event);
+    }
+
+    fn record_event(&mut self, id: ViewId, version: Version, event: RecentEvent) {
+        self.recent_events.add_event(&mut get_view(&mut self.views, id).event_chain, version, event);
     }
 
     pub fn send_skip(&mut self, gateways: &mut Gateways, id: ViewId, previous: Version, version: Version) {
+        self.record_event(id, version, RecentEvent::Skipped { previous });
         self.send_event(gateways, id, |Subscriber { view, .. }| ViewEvent::Skipped { view, previous, version });
     }
 
     pub fn report_empty_result(&mut self, gateways: &mut Gateways, id: ViewId, version: Version) {
+        self.record_event(id, version, RecentEvent::Emptied);
         self.send_event(gateways, id, |Subscriber { view, .. }| ViewEvent::Emptied { view, version });
     }
 
