@@ -4,9 +4,15 @@
 //! not a small power of two, so a full class takes the next one: 192 bytes take 224, and 64 KiB take 80 KiB. This
 //! allocator uses it only for alignments that `mi_malloc` does not guarantee (journal/operators.md).
 
+mod usage;
+
 use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::c_void;
 
 use libmimalloc_sys as ffi;
+
+use crate::usage::count_bytes;
+pub use crate::usage::get_allocated_bytes;
 
 /// `MI_MAX_ALIGN_SIZE`: the alignment of every block of at least this size.
 const NATURAL_ALIGNMENT_MAX: usize = 16;
@@ -24,43 +30,56 @@ fn is_naturally_aligned(size: usize, alignment: usize) -> bool {
     alignment <= NATURAL_ALIGNMENT_MAX && alignment <= size
 }
 
+/// Counts `added_bytes` unless the allocation of `block` has failed.
+#[inline]
+fn count_block(block: *mut c_void, added_bytes: isize) -> *mut u8 {
+    if !block.is_null() {
+        count_bytes(added_bytes);
+    }
+    block.cast()
+}
+
 // SAFETY: mimalloc is a thread-safe allocator, and each method requests an alignment unless the size implies it.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the alignment of a layout is a power of two.
-        unsafe {
+        let block = unsafe {
             match is_naturally_aligned(layout.size(), layout.align()) {
-                true => ffi::mi_malloc(layout.size()).cast(),
-                false => ffi::mi_malloc_aligned(layout.size(), layout.align()).cast(),
+                true => ffi::mi_malloc(layout.size()),
+                false => ffi::mi_malloc_aligned(layout.size(), layout.align()),
             }
-        }
+        };
+        count_block(block, layout.size() as isize)
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the alignment of a layout is a power of two.
-        unsafe {
+        let block = unsafe {
             match is_naturally_aligned(layout.size(), layout.align()) {
-                true => ffi::mi_zalloc(layout.size()).cast(),
-                false => ffi::mi_zalloc_aligned(layout.size(), layout.align()).cast(),
+                true => ffi::mi_zalloc(layout.size()),
+                false => ffi::mi_zalloc_aligned(layout.size(), layout.align()),
             }
-        }
+        };
+        count_block(block, layout.size() as isize)
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: the caller passes a live block of this allocator.
-        unsafe {
+        let block = unsafe {
             match is_naturally_aligned(new_size, layout.align()) {
-                true => ffi::mi_realloc(block.cast(), new_size).cast(),
-                false => ffi::mi_realloc_aligned(block.cast(), new_size, layout.align()).cast(),
+                true => ffi::mi_realloc(block.cast(), new_size),
+                false => ffi::mi_realloc_aligned(block.cast(), new_size, layout.align()),
             }
-        }
+        };
+        count_block(block, new_size as isize - layout.size() as isize)
     }
 
     #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, _layout: Layout) {
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count_bytes(-(layout.size() as isize));
         // SAFETY: the caller passes a live block of this allocator.
         unsafe { ffi::mi_free(block.cast()) }
     }

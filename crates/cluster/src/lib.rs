@@ -5,6 +5,7 @@
 
 mod link_health;
 mod loaded_partitions;
+mod memory_pool;
 mod metrics;
 mod node;
 mod placement;
@@ -13,6 +14,7 @@ mod role;
 
 pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY, ROUND_TRIP_TIME_MAX};
 pub use loaded_partitions::LoadedPartitions;
+pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;

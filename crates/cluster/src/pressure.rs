@@ -1,4 +1,6 @@
-//! How close a process is to its memory budget. The runtime measures it, and each role decides what to give up.
+//! How close a process is to its memory budget.
+
+use crate::{MemoryPool, Priority};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MemoryPressure {
@@ -8,4 +10,16 @@ pub enum MemoryPressure {
     High,
     /// The node also admits nothing new.
     Exhausted,
+}
+
+impl MemoryPool {
+    pub fn get_pressure(&self) -> MemoryPressure {
+        if self.has_room(Priority::Cache) {
+            MemoryPressure::Normal
+        } else if self.has_room(Priority::FirstResult) {
+            MemoryPressure::High
+        } else {
+            MemoryPressure::Exhausted
+        }
+    }
 }

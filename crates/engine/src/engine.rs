@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPressure, Node, Placement};
+use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPool, Node, Placement, Priority};
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
@@ -48,6 +48,7 @@ pub struct EngineConfig {
     /// records that are being applied in slices.
     pub pending_bytes_max: usize,
     pub limits: Limits,
+    pub memory_pool: MemoryPool,
     pub storage: StorageConfig,
 }
 
@@ -152,7 +153,7 @@ impl Engine {
             }
             ViewRequest::AdvanceLog(version) => self.reader.request_advance(environment, version),
             ViewRequest::LeasePartition(partition) => {
-                let has_memory = self.memory.pressure == MemoryPressure::Normal;
+                let has_memory = self.config.memory_pool.has_room(Priority::Standby);
                 if let Some(replica) = self.replica.as_mut().filter(|replica| has_memory && replica.can_load()) {
                     replica.lease_partition(&mut self.reader, partition, environment.get_time());
                 }
@@ -365,10 +366,15 @@ impl Engine {
             gateways,
             metrics,
             memory_pressure: self.memory.pressure,
+            memory_pool: &self.config.memory_pool,
         });
         let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
         let committed = reader.get_committed_frontier().get_complete_version();
-        replica.compact_history(now, committed, self.memory.limit_history_bytes(self.config.history_bytes_max));
+        replica.compact_history(
+            now,
+            committed,
+            self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max),
+        );
         if self.fetches.has_backlog() {
             replica.postpone_background_work(now);
         }
@@ -381,7 +387,16 @@ impl Engine {
     fn get_fetch_deadline(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
         let memory_pressure = self.memory.pressure;
-        self.fetches.get_deadline(&FetchContext { environment, reader, replica, gateways, metrics, memory_pressure })
+        let memory_pool = &self.config.memory_pool;
+        self.fetches.get_deadline(&FetchContext {
+            environment,
+            reader,
+            replica,
+            gateways,
+            metrics,
+            memory_pressure,
+            memory_pool,
+        })
     }
 
     /// Sends the batches that are due, and returns when to call again.
@@ -467,6 +482,7 @@ impl Node for Engine {
             return now + GAUGE_INTERVAL;
         }
         let release_deadline = self.release_views(now);
+        self.reclaim_memory(now);
         self.exchange_reads(environment);
         if let Some(replica) = self.replica.as_mut().filter(|replica| replica.backlog.has_work()) {
             replica.apply_backlog_slice(&mut self.reader);

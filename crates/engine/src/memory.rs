@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::{MemoryPool, MemoryPressure};
 use livejoin_progress::Version;
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::EndCause;
@@ -12,22 +12,13 @@ use crate::engine::Engine;
 /// A first result waits this long for memory before it is refused. A resume keeps waiting.
 pub(crate) const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The allocator returns freed memory after 1 s, so the effect of ending one lane shows only then.
+/// The rows of an ended lane are freed in slices, so its effect shows only after this time.
 const LANE_END_INTERVAL: Duration = Duration::from_millis(1200);
-
-/// Under pressure, the history keeps one part in this many of its limit.
-const HISTORY_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct MemoryState {
     pub pressure: MemoryPressure,
     lane_ended_at: Option<Instant>,
-}
-
-impl MemoryState {
-    pub fn limit_history_bytes(&self, history_bytes_max: usize) -> usize {
-        if self.pressure == MemoryPressure::Normal { history_bytes_max } else { history_bytes_max / HISTORY_DIVISOR }
-    }
 }
 
 pub(crate) fn create_memory_failure(version: Version, consequence: &str) -> EndCause {
@@ -36,9 +27,15 @@ pub(crate) fn create_memory_failure(version: Version, consequence: &str) -> EndC
 }
 
 impl Engine {
-    /// Must be repeated while `pressure` is not normal, since a call ends at most one lane.
-    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure, now: Instant) {
+    pub fn get_memory_pool(&self) -> &MemoryPool {
+        &self.config.memory_pool
+    }
+
+    /// Ends at most one lane.
+    pub(crate) fn reclaim_memory(&mut self, now: Instant) {
+        let pressure = self.config.memory_pool.get_pressure();
         if pressure == MemoryPressure::Exhausted && self.memory.pressure != pressure {
+            tracing::warn!(used_bytes = self.config.memory_pool.get_used_bytes(), "at the memory budget");
             self.fetches.wake_blocked_fetches(now);
         }
         self.memory.pressure = pressure;

@@ -25,10 +25,8 @@ use crate::{Engine, EngineConfig, EngineMetrics, StorageConfig};
 /// A subdirectory, so that a log server whose environment names the same directory keeps its files.
 const STORE_DIRECTORY_NAME: &str = "rows";
 
-/// Each cache and buffer takes at most one part in this many of the memory budget.
-const BUFFER_BUDGET_DIVISOR: usize = 8;
 /// Up to 8 threads of the store each take about 4 times the bytes that they sort.
-const SORT_BUDGET_DIVISOR: usize = 8 * 4 * BUFFER_BUDGET_DIVISOR;
+const SORT_MEMORY_FACTOR: usize = 8 * 4;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct EngineOptions {
@@ -69,8 +67,8 @@ pub struct EngineOptions {
 pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let (mut registry, metrics) = (Registry::default(), EngineMetrics::default());
     metrics.register(&mut registry);
-    let budget = options.memory.read_budget()?;
-    let buffer_bytes_max = budget.bytes / BUFFER_BUDGET_DIVISOR;
+    let memory_pool = options.memory.create_pool()?;
+    let buffer_bytes_max = memory_pool.limit_buffer_bytes(usize::MAX);
     let limit_bytes = |size: ByteSize| buffer_bytes_max.min(size.as_u64() as usize);
     let default_storage = StorageConfig::default();
     let config = EngineConfig {
@@ -80,6 +78,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
         history_bytes_max: limit_bytes(options.history_bytes_max),
         pending_bytes_max: limit_bytes(options.pending_bytes_max),
         limits: Limits::default(),
+        memory_pool,
         storage: StorageConfig {
             cache_bytes: limit_bytes(options.cache_bytes),
             unmerged_bytes_max: default_storage.unmerged_bytes_max.min(buffer_bytes_max / 2),
@@ -102,7 +101,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let default_store = StoreConfig::default();
     let store_config = StoreConfig {
         cache_bytes: default_store.cache_bytes.min(buffer_bytes_max / 2),
-        sorted_bytes_max: default_store.sorted_bytes_max.min(budget.bytes / SORT_BUDGET_DIVISOR),
+        sorted_bytes_max: default_store.sorted_bytes_max.min(buffer_bytes_max / SORT_MEMORY_FACTOR),
         ..default_store
     };
     let store = directory.map(|directory| open_store(&directory, store_config, job_completed.clone(), &mut registry));
@@ -112,10 +111,6 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
         let state = (runtime.get_remote_handle(), options.node.admin_token.clone());
         runtime.add_routes(Router::new().route("/v1/faults/withheld-streams", put(withhold_streams)).with_state(state));
     }
-    let handle = runtime.get_local_handle();
-    tokio::task::spawn_local(budget.watch_pressure(move |pressure| {
-        handle.call(|engine, environment| engine.set_memory_pressure(pressure, environment.get_time()));
-    }));
     let handle = runtime.get_local_handle();
     let poll_after_jobs = async {
         loop {

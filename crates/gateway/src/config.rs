@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Args;
-use livejoin_runtime::MemoryBudget;
+use livejoin_cluster::MemoryPool;
 
 const DEFAULT: GatewayConfig = GatewayConfig {
     max_connections: 16_384,
@@ -86,11 +86,11 @@ impl Default for GatewayConfig {
 }
 
 impl GatewayConfig {
-    /// Lowers the limits on buffers to their shares of `budget`.
-    pub(crate) fn fit_buffers(self, budget: MemoryBudget) -> Self {
+    /// Lowers the limits on buffers to their shares of `pool`.
+    pub(crate) fn fit_buffers(self, pool: &MemoryPool) -> Self {
         Self {
-            max_unsent_bytes: self.max_unsent_bytes.min(budget.bytes / 3),
-            max_buffer_bytes: self.max_buffer_bytes.min(budget.bytes / 8),
+            max_unsent_bytes: self.max_unsent_bytes.min(pool.get_capacity_bytes() / 2),
+            max_buffer_bytes: pool.limit_buffer_bytes(self.max_buffer_bytes),
             ..self
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node};
+use livejoin_cluster::{Environment, LinkId, Member, MemoryPool, Node, Priority};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
 use livejoin_protocol::attestation::{PROBE_INTERVAL, STALENESS_THRESHOLD};
@@ -71,7 +71,7 @@ pub struct Gateway<Transport> {
     tick_count: usize,
     next_tick_at: Instant,
     isolation: Isolation,
-    memory_pressure: MemoryPressure,
+    memory_pool: MemoryPool,
     staleness_report: StalenessReport,
     /// Present while draining: the number of WebSockets to close per tick.
     drain_step: Option<usize>,
@@ -123,7 +123,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tick_count: 0,
             next_tick_at: now,
             isolation: Isolation::default(),
-            memory_pressure: MemoryPressure::Normal,
+            memory_pool: MemoryPool::default(),
             staleness_report: StalenessReport::default(),
             drain_step: None,
             is_drained: false,
@@ -148,8 +148,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         self.log_succession.record_check(log, now);
     }
 
-    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
-        self.memory_pressure = pressure;
+    pub fn set_memory_pool(&mut self, memory_pool: MemoryPool) {
+        self.memory_pool = memory_pool;
     }
 
     pub fn get_transport(&self) -> &Transport {
@@ -183,7 +183,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             ISOLATION_MESSAGE.to_owned()
         } else if !self.is_ready() {
             "the gateway is starting".to_owned()
-        } else if self.memory_pressure == MemoryPressure::Exhausted {
+        } else if !self.memory_pool.has_room(Priority::FirstResult) {
             "the gateway is at its memory budget".to_owned()
         } else if self.services.engines.subjects.get_connection_count() >= limit {
             format!("the gateway is at its limit of {limit} connections")
@@ -610,7 +610,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.services.engines.get_status();
         status["connection_count"] = json!(self.connections.len());
-        status["is_memory_exhausted"] = json!(self.memory_pressure == MemoryPressure::Exhausted);
+        status["is_memory_exhausted"] = json!(!self.memory_pool.has_room(Priority::FirstResult));
         status["is_isolated"] = json!(self.isolation.is_isolated());
         status["is_log_followed"] = json!(self.is_log_followed());
         status["staleness"] = self.staleness_report.get_status(&self.services);

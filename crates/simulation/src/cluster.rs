@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use livejoin_cluster::{Environment, Node, Role};
+use livejoin_cluster::{Environment, Node, Priority, Reservation, Role};
 use livejoin_dataflow::Limits;
 use livejoin_engine::{Engine, EngineConfig, EngineMetrics, StorageConfig};
 use livejoin_gateway::{Authenticator, Gateway, GatewayMetrics};
@@ -205,8 +205,16 @@ impl Cluster {
                 let is_in_memory = ((seed / 6 % 4) as f64) < 4.0 * config.in_memory_probability;
                 let store =
                     (!is_in_memory).then(|| Store::new(Box::new(host.disk.clone()), create_small_store_config()));
-                let config =
-                    EngineConfig { name, log_servers, seed, history_bytes_max, pending_bytes_max, limits, storage };
+                let config = EngineConfig {
+                    name,
+                    log_servers,
+                    seed,
+                    history_bytes_max,
+                    pending_bytes_max,
+                    limits,
+                    memory_pool: Default::default(),
+                    storage,
+                };
                 Process::Engine(Engine::new(config, store, self.engine_metrics.clone()).into())
             }
             Role::Gateway => {
@@ -249,6 +257,17 @@ impl Cluster {
             process.get_node_mut().start_draining(&mut endpoint);
             self.hosts[node].drain_deadline = Some(self.network.now + DRAIN_TIMEOUT);
         }
+    }
+
+    /// Leaves no running engine memory for work of `priority`, until the reservations are dropped.
+    pub fn exhaust_engine_memory(&mut self, priority: Priority) -> Vec<Reservation> {
+        let nodes = self.list_nodes(Role::Engine);
+        let reserve_free_bytes = |node| {
+            let (Process::Engine(engine), _) = self.access_process(node)? else { unreachable!("{node} is an engine") };
+            let pool = engine.get_memory_pool();
+            Some(pool.reserve_bytes(pool.get_free_bytes(priority)))
+        };
+        nodes.filter_map(reserve_free_bytes).collect()
     }
 
     /// Returns the process of `node` unless it is down or paused, and schedules the poll that follows any input.

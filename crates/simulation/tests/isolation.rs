@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::{Environment, MemoryPressure, Role};
+use livejoin_cluster::{Priority, Role};
 use livejoin_gateway::ConnectionId;
 use livejoin_primary::Request;
 use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table, Variant, sign_token};
@@ -140,25 +140,18 @@ fn answer_a_result_of_many_small_rows_while_large_results_are_unsent() {
     assert!(delay <= Duration::from_secs(2), "the first result took {delay:?}");
 }
 
-fn set_memory_pressure(simulation: &mut Simulation, pressure: MemoryPressure) {
-    for node in simulation.cluster.list_nodes(Role::Engine) {
-        let Some((Process::Engine(engine), endpoint)) = simulation.cluster.access_process(node) else { unreachable!() };
-        engine.set_memory_pressure(pressure, endpoint.get_time());
-    }
-}
-
 #[test]
 fn queue_and_then_refuse_new_views_at_the_memory_budget() {
     let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
     let mut simulation = Simulation::new(config, 1);
     simulation.wait_until_ready();
-    set_memory_pressure(&mut simulation, MemoryPressure::Exhausted);
+    let reservations = simulation.cluster.exhaust_engine_memory(Priority::FirstResult);
     let refused = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
     let error = wait_for_message(&mut simulation, refused);
     assert_eq!((&error["id"], &error["code"]), (&json!(0), &json!("unavailable")), "{error}");
 
     let queued = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
     simulation.run_for(Duration::from_secs(2));
-    set_memory_pressure(&mut simulation, MemoryPressure::High);
+    drop(reservations);
     assert_eq!(wait_for_message(&mut simulation, queued)["type"], "subscribed");
 }

@@ -1,6 +1,6 @@
 //! One attempt to answer a fetch. It checks the preconditions in order, and ends with an answer or a transition.
 
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::Priority;
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ViewEvent};
@@ -116,13 +116,13 @@ impl<'a, 'context> Attempt<'a, 'context> {
 
     /// Creates the fetch's view in the dataflow, once its inputs are loaded.
     fn create_view(&mut self, plan: PlanId) -> Result<ViewId, MissingView> {
-        let FetchContext { environment, reader, replica, gateways, memory_pressure, .. } = self.context;
+        let FetchContext { environment, reader, replica, gateways, memory_pool, .. } = self.context;
         let now = environment.get_time();
         let fetch = self.table.get_fetch(self.id);
-        if *memory_pressure == MemoryPressure::Exhausted {
-            let has_timeout = fetch.request.resume.is_none();
-            if !has_timeout || now < fetch.received_at + MEMORY_WAIT_TIMEOUT {
-                return Err(MissingView::Blocked(Blocker::Memory { has_timeout }));
+        let priority = fetch.get_priority();
+        if !memory_pool.has_room(priority) {
+            if priority != Priority::FirstResult || now < fetch.received_at + MEMORY_WAIT_TIMEOUT {
+                return Err(MissingView::Blocked(Blocker::Memory(priority)));
             }
             let version = reader.get_committed_frontier().get_complete_version();
             return Err(MissingView::Ended(create_memory_failure(version, "opens no view")));

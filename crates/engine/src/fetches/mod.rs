@@ -20,7 +20,7 @@ mod table;
 
 use std::time::Instant;
 
-use livejoin_cluster::{Environment, LinkId, MemoryPressure};
+use livejoin_cluster::{Environment, LinkId, MemoryPool, MemoryPressure, Priority};
 use livejoin_data::{InputId, PartitionId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::Fetch;
@@ -57,6 +57,7 @@ pub(crate) struct FetchContext<'a> {
     pub gateways: &'a mut Gateways,
     pub metrics: &'a EngineMetrics,
     pub memory_pressure: MemoryPressure,
+    pub memory_pool: &'a MemoryPool,
 }
 
 impl Fetches {
@@ -160,7 +161,7 @@ impl Fetches {
         if has_event || has_turn {
             return Some(now);
         }
-        let memory_waiter = self.table.iter_waiters(Blocker::Memory { has_timeout: true }).next();
+        let memory_waiter = self.table.iter_waiters(Blocker::Memory(Priority::FirstResult)).next();
         let memory_deadline = memory_waiter.map(|it| self.table.get_fetch(it.fetch).received_at + MEMORY_WAIT_TIMEOUT);
         let start_time = (self.table.get_queue().get_new_count() > 0).then(|| self.table.get_free_slot_time(now));
         [memory_deadline, start_time, self.confirmation.get_next_request_time(&self.table)].into_iter().flatten().min()
@@ -278,12 +279,13 @@ impl Fetches {
 }
 
 fn is_threshold_reached(context: &FetchContext<'_>, waiter: &Waiter, fetch: &PendingFetch) -> bool {
-    let FetchContext { environment, reader, replica, gateways, memory_pressure, .. } = context;
+    let FetchContext { environment, reader, replica, gateways, memory_pool, .. } = context;
     match waiter.blocker {
         Blocker::LogFrontier => reader.get_committed_frontier().is_version_complete(waiter.version),
-        Blocker::Memory { has_timeout } => {
-            *memory_pressure != MemoryPressure::Exhausted
-                || has_timeout && fetch.received_at + MEMORY_WAIT_TIMEOUT <= environment.get_time()
+        Blocker::Memory(priority) => {
+            memory_pool.has_room(priority)
+                || priority == Priority::FirstResult
+                    && fetch.received_at + MEMORY_WAIT_TIMEOUT <= environment.get_time()
         }
         Blocker::Store => replica.can_load(),
         Blocker::InputFrontier(input) => {

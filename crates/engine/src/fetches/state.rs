@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::LinkId;
+use livejoin_cluster::{LinkId, Priority};
 use livejoin_data::{InputId, PartitionId};
 use livejoin_dataflow::{Evaluation, Lane, PlanId, Tenant, ViewId};
 use livejoin_progress::Version;
@@ -62,6 +62,10 @@ impl PendingFetch {
         Self::new(FetchId(request_id), LinkId(0), request, Instant::now())
     }
 
+    pub(super) fn get_priority(&self) -> Priority {
+        if self.request.resume.is_some() { Priority::Resume } else { Priority::FirstResult }
+    }
+
     pub(super) fn is_in_progress(&self, now: Instant) -> bool {
         self.started_at.is_some_and(|time| now < time + IN_PROGRESS_DURATION_MAX)
     }
@@ -98,10 +102,8 @@ pub(super) enum FetchState {
 pub(super) enum Blocker {
     /// The engine has not reached the version. That of a resume may not exist, which `HeadConfirmation` detects.
     LogFrontier,
-    /// The engine is at its memory budget. Only a first result has a timeout.
-    Memory {
-        has_timeout: bool,
-    },
+    /// The memory pool has no room for this priority. Only a first result has a timeout.
+    Memory(Priority),
     /// The store is not open yet.
     Store,
     InputFrontier(InputId),

@@ -94,10 +94,11 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
 
     let mut registry = Registry::default();
     let metrics = GatewayMetrics::register(&mut registry);
-    let budget = options.memory.read_budget()?;
-    let config = options.config.fit_buffers(budget);
+    let memory_pool = options.memory.create_pool()?;
+    let config = options.config.fit_buffers(&memory_pool);
     let transport = SocketTransport::default();
     let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
+    gateway.set_memory_pool(memory_pool);
     gateway.enable_log_checks();
     gateway.set_tenant_claim(options.tenant_claim);
     let mut runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
@@ -106,8 +107,6 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     if let Some(url) = options.authentication.jwks_url {
         spawn_local(keys::refresh_key_set(server.clone(), keys::create_http_client()?, url));
     }
-    let handle = runtime.get_local_handle();
-    spawn_local(budget.watch_pressure(move |pressure| handle.call(|gateway, _| gateway.set_memory_pressure(pressure))));
     spawn_local(outage::detect_shared_outages(runtime.get_local_handle(), runtime.create_peers()));
     let addresses = options.node.log_servers;
     spawn_local(log_servers::watch_log_servers(runtime.get_local_handle(), runtime.create_peers(), addresses));

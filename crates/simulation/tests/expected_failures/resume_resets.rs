@@ -1,9 +1,9 @@
 //! Tokens that are reset within their 5 minutes. The input of their view exceeds `resume_bytes_max`.
 
-use livejoin_cluster::{Environment, MemoryPressure, Role};
+use livejoin_cluster::Priority;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table};
+use livejoin_simulation::{Column, Operation, Simulation, SimulationConfig, Table};
 use serde_json::Value;
 
 use crate::SECOND;
@@ -93,19 +93,11 @@ fn resume_from_a_base_at_the_memory_budget() {
     scenario.simulation.run_for(100 * SECOND);
     assert!(!scenario.is_first_token_reset(&tokens));
     let simulation = &mut scenario.simulation;
-    set_memory_pressure(simulation, MemoryPressure::Exhausted);
+    let reservations = simulation.cluster.exhaust_engine_memory(Priority::Resume);
     let client = Client::resume_view(simulation, VIEW, &tokens);
     simulation.run_for(3 * SECOND);
-    set_memory_pressure(simulation, MemoryPressure::Normal);
+    drop(reservations);
     assert!(client.wait_for_answer(simulation).reset_count == 0, "N682: a resume at the memory budget is reset");
-}
-
-fn set_memory_pressure(simulation: &mut Simulation, pressure: MemoryPressure) {
-    let node = simulation.cluster.list_nodes(Role::Engine).start;
-    let Some((Process::Engine(engine), endpoint)) = simulation.cluster.access_process(node) else {
-        panic!("the engine is down")
-    };
-    engine.set_memory_pressure(pressure, endpoint.get_time());
 }
 
 #[test]
