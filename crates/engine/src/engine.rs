@@ -147,6 +147,16 @@ impl Engine {
                     }
                 }
             }
+            ViewRequest::Promote(promotions) => {
+                if let Some(replica) = &mut self.replica {
+                    replica.add_promotions(&mut self.reader, &mut self.gateways, link, promotions);
+                }
+            }
+            ViewRequest::Demote(views) => {
+                if let Some(replica) = &mut self.replica {
+                    replica.demote_views(&mut self.gateways, link, views);
+                }
+            }
             ViewRequest::AwaitFrontier(version) => {
                 gateway.demand.await_version(version);
                 self.reader.await_version(version);
@@ -505,6 +515,9 @@ impl Node for Engine {
         self.apply_reader_events(environment);
         if self.failure.is_some() {
             return now;
+        }
+        if let Some(replica) = &mut self.replica {
+            replica.answer_promotions(&self.reader, &mut self.gateways);
         }
         self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);

@@ -62,6 +62,8 @@ pub(crate) struct LogContact<'a> {
 pub(crate) struct LinkView {
     /// Set once a fetch has created the view in the dataflow.
     pub view: Option<livejoin_dataflow::ViewId>,
+    /// Set from `StandbyOpened` or `Demote` until a promotion arrives.
+    pub is_standby: bool,
     /// Its fetches that are neither answered nor cancelled.
     awaited_fetches: Vec<AwaitedFetch>,
 }
@@ -288,6 +290,16 @@ impl Gateways {
         link_view.view
     }
 
+    /// Like `close_view`, but the view stays open as a standby.
+    pub fn demote_view(&mut self, subscriber: Subscriber) -> Option<livejoin_dataflow::ViewId> {
+        let link = self.links.get_mut(&subscriber.link)?;
+        link.withheld.remove_view(subscriber.view);
+        let link_view = link.views.get_mut(&subscriber.view)?;
+        link_view.is_standby = true;
+        self.cancelled_fetches.extend(std::mem::take(&mut link_view.awaited_fetches).iter().map(|fetch| fetch.id));
+        link_view.view
+    }
+
     /// Closes all views of `link`, and returns those that exist in the dataflow.
     pub fn remove_link(&mut self, link: LinkId) -> Vec<(livejoin_dataflow::ViewId, Subscriber)> {
         let mut subscribers = Vec::new();
@@ -301,6 +313,13 @@ impl Gateways {
     pub fn list_subscribers(&self) -> Vec<Subscriber> {
         let links = self.links.iter();
         links.flat_map(|(&link, gateway)| gateway.views.keys().map(move |&view| Subscriber { link, view })).collect()
+    }
+
+    pub fn iter_standbys(&self) -> impl Iterator<Item = Subscriber> {
+        self.links.iter().flat_map(|(&link, gateway)| {
+            let standbys = gateway.views.iter().filter(|(_, link_view)| link_view.is_standby);
+            standbys.map(move |(&view, _)| Subscriber { link, view })
+        })
     }
 
     pub fn count_subscribers(&self) -> usize {

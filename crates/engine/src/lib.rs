@@ -27,6 +27,7 @@ mod replacements;
 mod replica;
 mod send_window;
 mod server;
+mod standbys;
 mod status;
 mod verification;
 mod views;

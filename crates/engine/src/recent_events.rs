@@ -88,7 +88,6 @@ impl RecentEvents {
     }
 
     /// Returns every event of `chain` above `version`, oldest first, or `None` if one may be missing.
-    #[cfg_attr(not(test), expect(dead_code, reason = "promotions of standby views replay these events"))]
     pub fn list_events_after(&self, chain: EventChain, version: Version) -> Option<Vec<(Version, &RecentEvent)>> {
         let mut events = Vec::new();
         let mut entries = self.iter_entries(chain).peekable();

@@ -24,6 +24,7 @@ use crate::input_manager::InputManager;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
 use crate::replacements::Replacements;
+use crate::standbys::Promotions;
 use crate::views::Views;
 
 /// The rows that the dataflow processes between two reads of the sockets: a few milliseconds of work.
@@ -50,6 +51,9 @@ pub(crate) struct Replica {
     /// `None` if all rows are in memory.
     pub bases: Option<Bases>,
     pub views: Views,
+    pub promotions: Promotions,
+    /// Becomes `AvailabilityReport::refuses_standbys`.
+    pub refuses_standbys: bool,
     pub inputs: InputManager,
     pub replacements: Replacements,
     pub past_results: PastResults,
@@ -84,6 +88,8 @@ impl Replica {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
             past_results: PastResults::new(log_id, config.limits, config.storage.resume_bytes_max, bases.is_some()),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
+            promotions: Promotions::default(),
+            refuses_standbys: false,
             inputs: InputManager::default(),
             replacements: Replacements::new(config.pending_bytes_max),
             newest_fork: Version::INITIAL,

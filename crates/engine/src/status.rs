@@ -84,6 +84,7 @@ impl Engine {
             "row_count": statistics.row_count,
             "arrangement_bytes": statistics.arrangement_bytes,
             "view_count": replica.views.get_view_count(),
+            "standby_count": self.gateways.iter_standbys().count(),
             "gateway_count": self.gateways.links.len(),
             "queries": replica.views.queries.values().map(describe_query).collect::<Vec<_>>(),
             "busy_tenants": busy_tenants.map(describe_tenant).collect::<Vec<_>>(),

@@ -234,6 +234,10 @@ impl Views {
         self.recent_events.add_event(&mut view.event_chain, version, event);
     }
 
+    pub fn list_events_after(&self, id: ViewId, version: Version) -> Option<Vec<(Version, &RecentEvent)>> {
+        self.recent_events.list_events_after(self.views[id.0 as usize].as_ref()?.event_chain, version)
+    }
+
     fn record_event(&mut self, id: ViewId, version: Version, event: RecentEvent) {
         self.recent_events.add_event(&mut get_view(&mut self.views, id).event_chain, version, event);
     }

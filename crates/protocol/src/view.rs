@@ -1,8 +1,11 @@
 //! Messages between a gateway and an engine.
 //!
 //! A gateway opens each view once per link and receives its deltas. A subscription attaches to a view with a fetch,
-//! which yields the whole result or the difference from a resume point. First results, client resumes, slow readers
-//! and engine failover all attach this way, so gateways hold no result rows.
+//! which yields the whole result or the difference from a resume point. First results, client resumes and slow readers
+//! all attach this way, so gateways hold no result rows.
+//!
+//! A gateway also opens each view on a second engine, as a *standby*. That engine maintains the view and sends none of its
+//! changes until a [`Promotion`], which continues the view's events without a fetch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,16 +60,36 @@ pub enum ViewRequest {
     LeasePartition(PartitionId),
     /// Names a version that another engine has reported, and which the log may have lost since. If the log does not
     /// reach it, the engine asks for a fork. Answered by `Context` once the engine is at or above `version`.
-    VerifyVersion { log_tag: u32, version: Version },
+    VerifyVersion {
+        log_tag: u32,
+        version: Version,
+    },
     /// Names the timeline of a log that the gateway has served. An engine of a restored log asks for a fork above it,
     /// and so does one of a log that the gateway has left.
-    AnnounceTimeline { log_tag: u32, timeline: u32, superseded_log_tags: Vec<u32> },
+    AnnounceTimeline {
+        log_tag: u32,
+        timeline: u32,
+        superseded_log_tags: Vec<u32>,
+    },
     /// Answers one `Ping`, and thereby acknowledges every message before it.
     Pong,
     /// Cancels fetches by their view and request id. The views stay open, and an answer may already be in transit.
     Cancel(Vec<(ViewId, u64)>),
     /// Answered by `Attestation`, unless a later probe is answered first. See [`crate::attestation`].
     Probe(u64),
+    Promote(Vec<Promotion>),
+    /// Makes views standbys, and cancels their fetches, promotions and withheld events. Other events may be in transit.
+    Demote(Vec<ViewId>),
+}
+
+/// Asks a standby for the view's events above `version`. Answered by `Promoted` once the view has reached `version`, or by
+/// `Ended` if its checksum there is not `checksum`, or the engine no longer has those events.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Promotion {
+    pub request_id: u64,
+    pub view: ViewId,
+    pub version: Version,
+    pub checksum: u64,
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -83,6 +106,8 @@ pub struct Fetch {
     pub resume: Option<(Handle, Version)>,
     /// Names those who pay for the view's work, as a claim and its value. It affects only scheduling.
     pub tenant: String,
+    /// Opens a standby, and is answered by `StandbyOpened` instead of `Fetched`. The engine may end a standby at any time.
+    pub is_standby: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +145,8 @@ pub struct AvailabilityReport {
     /// The number of the engine's views that read a stream of each partition, in units of which `PARTITION_LOAD_MAX` are
     /// as many as one engine should serve. A partition with less than one unit is absent.
     pub partition_loads: BTreeMap<PartitionId, usize>,
+    /// Asks gateways to open no further standbys, because the engine has no capacity for them.
+    pub refuses_standbys: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,6 +227,10 @@ pub enum ViewEvent {
     Released { view: ViewId },
     /// The view is a guard's, and had no row after some commit of the record at `version`. It precedes any `Delta` there.
     Emptied { view: ViewId, version: Version },
+    /// The standby has a result, and can be promoted at `version` or above. Only `Ended` follows until a promotion.
+    StandbyOpened { view: ViewId, lane: Lane, version: Version },
+    /// The view's events above the version of the promotion follow.
+    Promoted { view: ViewId, request_id: u64 },
 }
 
 impl ViewEvent {
@@ -208,6 +239,8 @@ impl ViewEvent {
         | Self::Skipped { view, .. }
         | Self::Emptied { view, .. }
         | Self::Fetched { view, .. }
+        | Self::StandbyOpened { view, .. }
+        | Self::Promoted { view, .. }
         | Self::Ended { view, .. }
         | Self::Withheld { view }
         | Self::Chunk { view, .. }

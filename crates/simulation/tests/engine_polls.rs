@@ -67,6 +67,7 @@ fn open_at_most_32_views_per_poll_while_reads_are_answered() {
         minimum_version: Version::INITIAL,
         resume: None,
         tenant: team_id.to_string(),
+        is_standby: false,
     };
     engine.handle_message(environment, LINK, ViewRequest::Fetch((1..=TEAM_COUNT).map(create_fetch).collect()).into());
     let mut view_count = 0;

@@ -77,6 +77,11 @@ impl<'a, 'context> Attempt<'a, 'context> {
 
     pub fn advance_fetch(mut self) {
         match self.find_current_view() {
+            Ok(CurrentView { view, version, .. }) if self.table.get_fetch(self.id).request.is_standby => {
+                let subscriber = self.table.get_fetch(self.id).subscriber;
+                self.context.replica.open_standby(self.context.gateways, subscriber, view, version);
+                self.table.remove_fetch(self.id);
+            }
             Ok(view) => self.answer_fetch(view),
             Err(MissingView::Blocked(blocker)) => self.table.become_blocked(self.id, blocker, Version::INITIAL),
             Err(MissingView::BelowVersion(blocker, version)) => self.table.become_blocked(self.id, blocker, version),

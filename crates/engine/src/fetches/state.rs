@@ -58,6 +58,7 @@ impl PendingFetch {
             minimum_version: Version::INITIAL,
             resume: Some((handle, Version::INITIAL)),
             tenant: request_id.to_string(),
+            is_standby: false,
         };
         Self::new(FetchId(request_id), LinkId(0), request, Instant::now())
     }

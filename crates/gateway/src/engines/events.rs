@@ -75,6 +75,7 @@ fn apply_event(
             context.views.get_opening_mut(*key).become_live(context.links, Head { version, checksum }, lane);
             readers.attach_cursors(request_id, version, kind, change);
         }
+        ViewEvent::StandbyOpened { .. } | ViewEvent::Promoted { .. } => {}
         ViewEvent::Emptied { version, .. } => readers.deny_access(version),
         ViewEvent::Withheld { .. } => {
             let frontier = context.views[*key].get_frontier(context.links);

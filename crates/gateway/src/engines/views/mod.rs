@@ -89,6 +89,7 @@ impl View {
             minimum_version,
             resume,
             tenant: self.tenant.as_ref().to_owned(),
+            is_standby: false,
         }
     }
 }

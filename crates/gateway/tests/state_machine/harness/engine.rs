@@ -187,6 +187,7 @@ impl Link {
         for request in std::mem::take(&mut self.requests) {
             match request {
                 ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
+                ViewRequest::Promote(_) | ViewRequest::Demote(_) => {}
                 ViewRequest::Probe(probe) => self.probes.add_probe(probe, now),
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Cancel(ids) => self.fetches.retain(|it| !ids.contains(&(it.view, it.request_id))),
