@@ -13,5 +13,11 @@ transaction changed are copied. Undoing the changes late was rejected, since lat
 
 **Cost and limits.** A query per streamed commit, and a copy after such a rollback.
 
-**Open.** A logical message names only its top-level transaction, so such a savepoint is invisible if it changed no published row. A [mutation id](commit-identity.md) from within it is
-confirmed: `confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled_without_published_rows` is an expected failure.
+**Mutation ids.** A logical message names only its top-level transaction, so such a savepoint is invisible if it changed no published row, and an [id](commit-identity.md) from within it was
+confirmed. A streamed id now needs one of two proofs, and is otherwise unknown:
+
+- A surviving published row follows it in its segment. Alone, this makes the last statement of every large transaction unknown.
+- No transaction id between the transaction's own and the `xmax` of a snapshot after its commit is aborted. At most 2^20 are read. Alone, this fails on any database with frequent rollbacks.
+
+An id in the segment that the commit itself triggers is safe too, but the protocol does not mark that segment. Reading the subtransaction from the WAL record needs physical replication.
+Tests: `confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled_without_published_rows` and `confirm_a_streamed_id_if_no_transaction_was_aborted_or_a_row_follows_it`.

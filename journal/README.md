@@ -327,7 +327,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N156 | documented cost | [the upgrade resets unchanged queries](N156-upgrade-resets.md) |
 | N157 | fixed | [`status --check` failed after the deploy that it asked for](N157-directory-error-outlasts-deploy.md) |
 | N158 | fixed | [a restore failed if the empty log servers had `--accept-data-loss`](N158-restore-with-accepted-loss.md) |
-| N170 | **partly fixed** | [a rolled-back savepoint is applied](N170-unreported-rollback.md) |
+| N170 | fixed | [a rolled-back savepoint is applied](N170-unreported-rollback.md) |
 | N171 | fixed | [a reconnect drops the rows of an open transaction](N171-segments-before-the-anchor.md) |
 | N172 | fixed | [a proxy that blocks one connection stops the source](N172-blocked-connection.md) |
 | N173 | fixed | [a load waits for good for a disk that answers no read](N173-hung-disk-reads.md) |

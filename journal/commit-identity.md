@@ -43,6 +43,4 @@ A model that had not written the code tested it on running clusters, each case w
 **Broke.** The id of a rolled-back savepoint was confirmed if PostgreSQL had streamed it, since `pgoutput` gives a message the id of the top-level transaction. A Stream Abort now discards the
 transaction's earlier ids, and an [unreported rollback](N170-unreported-rollback.md) all of them (`confirm_no_id_of_a_rolled_back_savepoint_that_was_streamed` and `..._spilled`).
 An id from before the savepoint is then unknown too. Also, `mutation_id=%FF` was confirmed by a commit with the id U+FFFD, and now gets status 400.
-
-**Not built,** for the open case of N170: confirming a streamed id only if a surviving published row follows it in its segment, which makes the last statement of every large transaction unknown;
-and reading the subtransaction from the message's WAL record, which needs physical replication.
+A savepoint without published rows needs [a further proof](N170-unreported-rollback.md).

@@ -261,6 +261,13 @@ pub(crate) fn find_committed_xid(message: &[u8]) -> Option<u32> {
     }
 }
 
+/// Returns whether `message`, a logical message within a segment, has the prefix of mutation ids.
+pub(crate) fn is_streamed_mutation_id(message: &[u8]) -> bool {
+    // The tag, the transaction id, the flags and an LSN precede the prefix.
+    let prefix = message.get(DATA_HEADER_BYTES + 14..).and_then(|rest| rest.split(|&byte| byte == 0).next());
+    prefix == Some(MUTATION_PREFIX.as_bytes())
+}
+
 /// Returns the tag of the `pgoutput` message in `message`, or `None` for a keepalive.
 pub(crate) fn get_message_tag(message: &[u8]) -> Option<u8> {
     message.get(DATA_HEADER_BYTES).copied().filter(|_| message[0] == b'w')

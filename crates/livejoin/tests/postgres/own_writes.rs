@@ -180,10 +180,23 @@ fn confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled() {
 }
 
 #[test]
-#[should_panic(expected = "N170: the id of a rolled-back savepoint is confirmed")]
 fn confirm_no_id_of_a_rolled_back_savepoint_that_was_spilled_without_published_rows() {
     let answer = request_rolled_back_id("", &format_spilled_insert("unpublished"));
-    assert!(answer.is_err(), "N170: the id of a rolled-back savepoint is confirmed");
+    assert_eq!(answer, Err(json!("outcome_unknown")));
+}
+
+#[test]
+fn confirm_a_streamed_id_if_no_transaction_was_aborted_or_a_row_follows_it() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    let (last, followed, mut client) = (Mutation::create(), Mutation::create(), database.server.connect());
+    let begin_sql = "BEGIN; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 20000000))";
+    client.batch_execute(&format!("{begin_sql}; SAVEPOINT kept; {}; COMMIT", last.format_sql())).unwrap();
+    assert_eq!(last.query_rows(&cluster), json!([]));
+    client.batch_execute(begin_sql).unwrap();
+    database.execute("BEGIN; INSERT INTO items VALUES (2); ROLLBACK");
+    client.batch_execute(&format!("{}; INSERT INTO items VALUES (1); COMMIT", followed.format_sql())).unwrap();
+    assert_eq!(followed.query_rows(&cluster), json!([[1]]));
 }
 
 #[test]

@@ -6,21 +6,32 @@
 //!
 //! A rollback includes every change from some point on. So one after the previous check has aborted the last writer of that
 //! check, or only later ones.
+//!
+//! A mutation id names only its top-level transaction. If a row change follows it in its segment, the id is rolled back only
+//! if that change is: PostgreSQL would have decoded a rollback between them before it sent the segment. Any other id is
+//! proven only if no transaction id that could belong to its subtransaction is aborted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use crate::connection::{Connection, format_id_array};
-use crate::decoder::{get_message_tag, read_message_xid};
+use crate::decoder::{get_message_tag, is_streamed_mutation_id, read_message_xid};
 use crate::error::Result;
 use crate::tables::CatalogCheck;
 use crate::visibility::is_xid_before;
+
+/// The most transaction ids whose status is read to prove the mutation ids of one commit. The stream waits meanwhile.
+const SCANNED_XID_COUNT_MAX: u32 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct SubtransactionTracker {
     /// The transaction whose segment is arriving.
     segment_xid: Option<u32>,
+    /// Whether that segment has a mutation id after its last row change.
+    has_trailing_id: bool,
+    /// The open transactions that had such a segment.
+    trailing_id_xids: BTreeSet<u32>,
     /// By the id of the open transaction.
     transactions: BTreeMap<u32, Subtransactions>,
 }
@@ -51,13 +62,22 @@ impl SubtransactionTracker {
                     self.segment_xid = Some(xid);
                     streamed_xids.insert(xid);
                 }
-                (Some(b'E'), _) => self.segment_xid = None,
+                (Some(b'E'), _) => {
+                    let has_trailing_id = std::mem::take(&mut self.has_trailing_id);
+                    self.trailing_id_xids.extend(self.segment_xid.take().filter(|_| has_trailing_id));
+                }
+                (Some(b'M'), _) if self.segment_xid.is_some() => {
+                    self.has_trailing_id |= is_streamed_mutation_id(message);
+                }
                 (Some(b'I' | b'U' | b'D' | b'T'), Some(writer_xid)) => {
                     if let Some(xid) = self.segment_xid {
+                        self.has_trailing_id = false;
                         self.transactions.entry(xid).or_default().add_writer(writer_xid);
                     }
                 }
                 (Some(b'A'), Some(xid)) => {
+                    // The decoder discards the earlier mutation ids.
+                    self.trailing_id_xids.remove(&xid);
                     if let Some((transaction, aborted_xid)) =
                         self.transactions.get_mut(&xid).zip(read_message_xid(message, 5))
                     {
@@ -67,6 +87,11 @@ impl SubtransactionTracker {
                     }
                 }
                 (Some(b'c'), Some(xid)) => {
+                    if self.trailing_id_xids.remove(&xid)
+                        && may_have_aborted_xid(connection, xid, check.snapshot.end_xid).await?
+                    {
+                        check.unproven_mutation_xids.insert(xid);
+                    }
                     if let Some(mut transaction) = self.transactions.remove(&xid)
                         && transaction.has_rollback(connection).await?
                     {
@@ -119,6 +144,20 @@ impl Subtransactions {
         }
         Ok(self.has_aborted_writer)
     }
+}
+
+/// Returns `false` only if no transaction id after `xid` and before `end_xid` is aborted.
+async fn may_have_aborted_xid(connection: &mut Connection, xid: u32, end_xid: u32) -> Result<bool> {
+    let xid_count = end_xid.wrapping_sub(xid).wrapping_sub(1);
+    let sql = format!(
+        "WITH later AS (
+            SELECT generate_series(full_xid::text::bigint + 1, full_xid::text::bigint + {xid_count}) later_xid
+            FROM unnest({}) writer_xid, {}
+        ) SELECT to_json(EXISTS (SELECT FROM later WHERE (txid_status(later_xid) = 'aborted') IS NOT FALSE))",
+        format_id_array([xid].into_iter()),
+        include_str!("full_xid.sql")
+    );
+    Ok(xid_count > SCANNED_XID_COUNT_MAX || connection.query_json(&sql).await?)
 }
 
 /// Returns the index of the first of `xids` that has `status`. A status that the server no longer knows matches any.

@@ -558,7 +558,7 @@ impl Ingest<'_> {
     fn add_commit(&mut self, commit: Commit, mut kind: CommitKind, mutation_ids: &[MutationId]) -> Result<(), Reload> {
         let tables = &self.active.get_stream_mut().tables;
         kind.has_rows &= !tables.is_ineffective(commit.transaction_id);
-        let mutation_ids = if tables.has_unreported_rollback(commit.transaction_id) { &[] } else { mutation_ids };
+        let mutation_ids = if tables.may_have_unreported_rollback(commit.transaction_id) { &[] } else { mutation_ids };
         // An id is a row of the log, so the anchor has to prove its commit too.
         kind.has_rows |= !mutation_ids.is_empty();
         let position = commit.end_lsn + self.active.get_snapshot_mut().lsn_offset;

@@ -54,6 +54,9 @@ pub(crate) struct CatalogCheck {
     pub rollback_xids: BTreeSet<u32>,
     /// The ended transactions of the batch whose row changes were all rolled back.
     pub ineffective_xids: BTreeSet<u32>,
+    /// The transactions that commit in the batch, and may have emitted a mutation id in a rolled-back subtransaction that
+    /// changed no published row.
+    pub unproven_mutation_xids: BTreeSet<u32>,
 }
 
 pub(crate) struct Tables {
@@ -143,9 +146,11 @@ impl Tables {
         self.check.ineffective_xids.contains(&xid)
     }
 
-    /// Returns whether the transaction `xid`, which commits in the batch, has a rollback without a Stream Abort.
-    pub fn has_unreported_rollback(&self, xid: u32) -> bool {
-        self.is_ineffective(xid) || self.check.unreported_rollback_xids.contains(&xid)
+    /// Returns whether the transaction `xid`, which commits in the batch, may have a rollback without a Stream Abort.
+    pub fn may_have_unreported_rollback(&self, xid: u32) -> bool {
+        self.is_ineffective(xid)
+            || self.check.unreported_rollback_xids.contains(&xid)
+            || self.check.unproven_mutation_xids.contains(&xid)
     }
 
     pub fn has_target(&self) -> bool {
