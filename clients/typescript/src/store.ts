@@ -28,9 +28,9 @@ const DISCONNECTED: Staleness = Object.freeze({ cause: "disconnected", message: 
 /** A subscription outlives its last listener by this long, so that a component that remounts finds its rows. */
 const RETENTION_MS = 1_000;
 
-/** The bound on the random delay before a `forbidden` query is requested again. It doubles with each denial. */
-const ACCESS_RETRY_INITIAL_MS = 1_000;
-const ACCESS_RETRY_MAX_MS = 15_000;
+/** The bound on the random delay before a `forbidden` or `unavailable` query is requested again. It doubles with each refusal. */
+const REFUSAL_RETRY_INITIAL_MS = 1_000;
+const REFUSAL_RETRY_MAX_MS = 15_000;
 
 /** The bound on the random delay from a deploy to the retry of the failed queries. It spreads the requests of all tabs. */
 const DEPLOY_RETRY_MAX_MS = 2_000;
@@ -60,8 +60,8 @@ interface Subscription {
   removalTimer?: ReturnType<typeof setTimeout>;
   /** Set from a deploy until the retry of its error. */
   deployRetryTimer?: ReturnType<typeof setTimeout>;
-  /** Set from a `forbidden` error until the next result. */
-  accessRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
+  /** Set from a `forbidden` or `unavailable` error until the next result. */
+  refusalRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
 }
 
 export class ResultStore {
@@ -165,7 +165,7 @@ export class ResultStore {
         subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
       subscription.rowSet = rowSet;
       subscription.isRequestRepeated = false;
-      subscription.hold = subscription.accessRetry = undefined;
+      subscription.hold = subscription.refusalRetry = undefined;
       this.#publishRows(subscription);
       subscription.handle = delta.handle ?? subscription.handle;
       const { query, params } = subscription;
@@ -213,10 +213,10 @@ export class ResultStore {
     if (error.code !== "too_many_subscriptions" && this.#scheduleRepeatedRequest(subscription)) return;
     // It was requested before the gateway had stated its limit, and now waits for a free slot.
     subscription.isRequestDue = error.code === "too_many_subscriptions" && areLimitsConfirmed;
-    if (error.code === "forbidden") {
-      this.#scheduleAccessRetry(subscription);
+    if (error.code === "forbidden" || error.code === "unavailable") {
+      this.#scheduleRefusalRetry(subscription);
       dropRows(subscription);
-      if (subscription.result.error?.code === "forbidden") return;
+      if (subscription.result.error?.code === error.code) return;
     }
     this.#failSubscription(subscription, error);
   }
@@ -242,7 +242,7 @@ export class ResultStore {
     this.#connectionStaleness = this.#dueSyncVersion = undefined;
     for (const subscription of this.#subscriptionsByKey.values()) {
       Object.assign(subscription, { id: undefined, isRequestDue: true });
-      clearTimeout(subscription.accessRetry?.timer);
+      clearTimeout(subscription.refusalRetry?.timer);
       cancelDeployRetry(subscription);
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
@@ -282,7 +282,7 @@ export class ResultStore {
     if (!areLimitsConfirmed && dueSubscriptions.some(isTooLarge)) return [];
     const entries: SubscribeEntry[] = [];
     for (const subscription of dueSubscriptions) {
-      clearTimeout(subscription.accessRetry?.timer);
+      clearTimeout(subscription.refusalRetry?.timer);
       if (this.#subscriptionsById.size >= limits.max_subscriptions) {
         // It stays due, so it is requested once a slot is free.
         if (subscription.result.error?.code === "too_many_subscriptions") continue;
@@ -327,21 +327,24 @@ export class ResultStore {
     return true;
   }
 
-  /** The gateway does not report that access is granted again. The result stays an error until a request succeeds. */
-  #scheduleAccessRetry(subscription: Subscription): void {
-    const previousMs = subscription.accessRetry?.delayMaxMs;
-    const delayMaxMs = previousMs ? Math.min(2 * previousMs, ACCESS_RETRY_MAX_MS) : ACCESS_RETRY_INITIAL_MS;
+  /** The gateway does not report that access is granted again, or that memory is free. The result stays an error until a request succeeds. */
+  #scheduleRefusalRetry(subscription: Subscription): void {
+    const previousMs = subscription.refusalRetry?.delayMaxMs;
+    const delayMaxMs = previousMs ? Math.min(2 * previousMs, REFUSAL_RETRY_MAX_MS) : REFUSAL_RETRY_INITIAL_MS;
     const requestResult = () => {
       subscription.isRequestDue = true;
       this.#scheduleRequests();
     };
-    subscription.accessRetry = { delayMaxMs, timer: setTimeout(requestResult, (delayMaxMs * (1 + Math.random())) / 2) };
+    subscription.refusalRetry = {
+      delayMaxMs,
+      timer: setTimeout(requestResult, (delayMaxMs * (1 + Math.random())) / 2),
+    };
   }
 
-  #removeSubscription({ key, id, accessRetry, deployRetryTimer, removalTimer }: Subscription): void {
+  #removeSubscription({ key, id, refusalRetry, deployRetryTimer, removalTimer }: Subscription): void {
     clearTimeout(deployRetryTimer);
     clearTimeout(removalTimer);
-    clearTimeout(accessRetry?.timer);
+    clearTimeout(refusalRetry?.timer);
     this.#subscriptionsByKey.delete(key);
     if (id === undefined) return;
     this.#subscriptionsById.delete(id);

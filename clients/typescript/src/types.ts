@@ -69,7 +69,7 @@ export interface RowsResult<Row> {
   readonly error?: undefined;
 }
 
-/** The subscription has ended. It is tried again by `retry`, after each reconnect, and periodically while `forbidden`. */
+/** The subscription has ended. It is tried again by `retry`, after each reconnect, and periodically while `forbidden` or `unavailable`. */
 export interface ErrorResult {
   readonly status: "error";
   readonly rows?: undefined;

@@ -80,9 +80,9 @@ describe("results", () => {
     ]);
   });
 
-  test("a forbidden query stays one error, and is requested with backoff until access is granted again", async () => {
+  test.each(["forbidden", "unavailable"])("%s stays one error, and is retried with backoff", async (code) => {
     const { socket, first } = await createLiveClient();
-    socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "no access" });
+    socket.emitMessage({ type: "error", id: 1, code, message: "refused" });
     const resultCount = first.results.length;
     const requestSeconds = [];
     for (let second = 1; second <= 140; second++) {
@@ -92,7 +92,7 @@ describe("results", () => {
       for (const { id } of messages.flatMap((message) => (message.type === "subscribe" ? message.subscriptions : []))) {
         requestSeconds.push(second);
         if (second > 120) socket.emitSubscribed([1, 20], buildResult(id, 5));
-        else socket.emitMessage({ type: "error", id, code: "forbidden", message: "no access" });
+        else socket.emitMessage({ type: "error", id, code, message: "refused" });
       }
     }
     expect(first.results.slice(resultCount)).toMatchObject([{ status: "live", rows: [{ value: 5 }] }]);

@@ -26,6 +26,7 @@ use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
 use crate::replica::{Replica, STEP_ROW_COUNT};
+use crate::update_lag::{LagSample, LoadLevel, UpdateLag};
 use crate::verification::Verification;
 use crate::views::end_subscription;
 
@@ -34,6 +35,11 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
+/// The further steps of a poll in which woken plans remain. Meanwhile new records wait in the log, since a plan that lags
+/// behind its inputs costs more per record, and loses its views once it has left the history.
+const UPDATE_ROUND_COUNT_MAX: usize = 16;
+/// The standby views that end per sample of `UpdateLag`.
+const DROPPED_STANDBY_COUNT_MAX: usize = 1024;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -69,6 +75,7 @@ pub struct Engine {
     placement: Option<Placement>,
     loaded_partitions: LoadedPartitions,
     verification: Verification,
+    update_lag: UpdateLag,
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
@@ -91,6 +98,7 @@ impl Engine {
             placement: None,
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
+            update_lag: UpdateLag::default(),
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
@@ -352,6 +360,32 @@ impl Engine {
         self.releases.get_deadline(now)
     }
 
+    /// Refuses new standby views if time or memory is short, and drops some if that does not suffice.
+    fn review_capacity(&mut self, now: Instant) {
+        let Self { reader, replica: Some(replica), gateways, update_lag, config, .. } = self else { return };
+        let Some(state) = reader.get_log_state().filter(|_| update_lag.is_sample_due(now)) else { return };
+        update_lag.add_sample(LagSample {
+            sampled_at: now,
+            reported_index: reader.get_newest_reported_index(),
+            received_index: state.head.index,
+            record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
+        });
+        let level = update_lag.get_level();
+        replica.refuses_standbys = level != LoadLevel::Current || !config.memory_pool.has_room(Priority::Standby);
+        // A gateway that lacks the report would open the standbys again.
+        if self.availability.report.refuses_standbys
+            && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
+        {
+            for subscriber in Vec::from_iter(gateways.iter_standbys().take(DROPPED_STANDBY_COUNT_MAX)) {
+                if let Some(id) = gateways.close_view(subscriber) {
+                    self.releases.release_subscriber(id, subscriber);
+                }
+                end_subscription(gateways, subscriber, EndCause::Invalidated);
+                self.metrics.dropped_standbys.inc();
+            }
+        }
+    }
+
     /// Exchanges reads with the store. Returns whether that has created work.
     fn exchange_reads(&mut self, environment: &mut dyn Environment) -> bool {
         let Some(replica) = &mut self.replica else { return false };
@@ -368,7 +402,15 @@ impl Engine {
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
+        let mut has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
+        for _ in 0..UPDATE_ROUND_COUNT_MAX {
+            if !replica.dataflow.has_woken_instances() {
+                break;
+            }
+            has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
+        }
+        self.fetches.are_updates_behind =
+            self.update_lag.get_level() != LoadLevel::Current || replica.dataflow.has_woken_instances();
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -491,6 +533,7 @@ impl Node for Engine {
         if self.failure.is_some() {
             return now + GAUGE_INTERVAL;
         }
+        self.review_capacity(now);
         let release_deadline = self.release_views(now);
         self.reclaim_memory(now);
         self.exchange_reads(environment);

@@ -29,6 +29,7 @@ mod send_window;
 mod server;
 mod standbys;
 mod status;
+mod update_lag;
 mod verification;
 mod views;
 mod withheld;

@@ -139,6 +139,11 @@ impl LogReader {
         self.servers.get_writer_status()
     }
 
+    /// Unlike the feed's own reports, those of the other servers do not wait behind unread records.
+    pub fn get_newest_reported_index(&self) -> u64 {
+        self.servers.get_newest_reported_index()
+    }
+
     /// Returns how many records the feed's server has applied beyond those that it has delivered.
     pub fn get_undelivered_record_count(&self) -> Option<u64> {
         let applied_index = self.servers.get_applied_index(self.feed.get_open_server()?)?;

@@ -1,4 +1,4 @@
-//! When recent records were sealed and received. Only metrics and the operator's view use these times.
+//! When recent records were sealed and received. No result and no frontier depends on these times.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -32,6 +32,10 @@ impl RecordTimes {
     pub fn find_record_from(&self, version: Version) -> Option<&RecordTime> {
         let newest = self.0.back().filter(|record| record.version == version);
         newest.or_else(|| self.0.get(self.0.partition_point(|record| record.version < version)))
+    }
+
+    pub fn get_newest_record(&self) -> Option<&RecordTime> {
+        self.0.back()
     }
 
     /// Returns the oldest record above `version`.

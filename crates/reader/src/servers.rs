@@ -222,9 +222,7 @@ impl Servers {
     pub fn update_health(&mut self, environment: &mut dyn Environment, prefers_throughput: bool) {
         let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { LAG_TIMEOUT };
         let now = environment.get_time();
-        let log_servers = self.servers.iter().filter(|server| server.has_log(self.log_id));
-        let reports = log_servers.filter_map(|server| server.report.filter(|report| report.is_in_contact));
-        let newest_index = reports.map(|report| report.applied_index).max().unwrap_or(0);
+        let newest_index = self.get_newest_reported_index();
         for server in &mut self.servers {
             if server.live_link.is_none() && server.reconnect_at.is_none_or(|time| time <= now) {
                 let id = environment.open_link(&server.address);
@@ -301,6 +299,13 @@ impl Servers {
     /// Returns whether the server is healthy, and has not been behind within `AVOIDANCE_PERIOD`.
     pub fn is_healthy_without_recent_lag(&self, index: usize, now: Instant) -> bool {
         self.is_healthy(index) && self.servers[index].avoided_for_lag_until.is_none_or(|time| time <= now)
+    }
+
+    /// Returns the newest record that any server of the chosen log reports while it is in contact with the leader, or 0.
+    pub fn get_newest_reported_index(&self) -> u64 {
+        let log_servers = self.servers.iter().filter(|server| server.has_log(self.log_id));
+        let reports = log_servers.filter_map(|server| server.report.filter(|report| report.is_in_contact));
+        reports.map(|report| report.applied_index).max().unwrap_or(0)
     }
 
     /// Returns the newest record that the server reported on its current link.

@@ -7,7 +7,7 @@
 //! They start one partition at a time, whose rows share blocks on disk. All other fetches start in turns of their tenants.
 //!
 //! A takeover has thousands of tenants, so it yields as a whole to the resumes of the engine's other clients. First results
-//! delay no delivery, so they get only a share of its turns.
+//! delay no delivery, so they get only a share of the turns of any backlog. Standbys start only if nothing else waits.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -41,8 +41,9 @@ pub(super) struct FetchQueue {
     in_progress_fetches: Vec<FetchId>,
     overdue_fetches: FairQueue<FetchId>,
     ordinary_fetches: FairQueue<FetchId>,
-    /// The first results that arrived during a takeover.
+    /// The first results that arrived during a backlog.
     deferred_first_results: FairQueue<FetchId>,
+    standbys: FairQueue<FetchId>,
     /// The resumes of a takeover, except for `unchanged_resumes`.
     changed_resumes: FairQueue<FetchId>,
     /// The resumes of a takeover in partitions without a later change. No list is empty.
@@ -56,13 +57,22 @@ pub(super) struct FetchQueue {
 }
 
 impl FetchQueue {
-    /// Returns the number of fetches that have not started.
+    /// Returns the number of fetches that have not started, except for standbys.
     pub fn get_new_count(&self) -> usize {
         self.ordinary_fetches.get_length() + self.deferred_first_results.get_length() + self.get_takeover_count()
     }
 
     pub fn get_takeover_count(&self) -> usize {
         self.changed_resumes.get_length() + self.unchanged_count
+    }
+
+    pub fn has_new_standbys(&self) -> bool {
+        !self.standbys.is_empty()
+    }
+
+    /// Returns whether so many fetches wait that further first results yield to them.
+    fn has_backlog(&self) -> bool {
+        self.ordinary_fetches.get_length() + self.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
     pub fn has_started_fetches(&self) -> bool {
@@ -83,12 +93,13 @@ impl FetchQueue {
         match fetch.takeover_partition {
             _ if fetch.is_in_progress(now) => self.in_progress_fetches.push(fetch.id),
             _ if fetch.started_at.is_some() => self.overdue_fetches.push_back(fetch.tenant.clone(), fetch.id),
+            _ if fetch.request.is_standby => self.standbys.push_back(fetch.tenant.clone(), fetch.id),
             Some(partition) if self.last_changes.get(&partition).copied() <= resume_version => {
                 self.unchanged_count += 1;
                 self.unchanged_resumes.entry(partition).or_default().push((fetch.tenant.clone(), fetch.id));
             }
             Some(_) => self.changed_resumes.push_back(fetch.tenant.clone(), fetch.id),
-            None if resume_version.is_none() && self.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN => {
+            None if resume_version.is_none() && self.has_backlog() => {
                 self.deferred_first_results.push_back(fetch.tenant.clone(), fetch.id);
             }
             None => self.ordinary_fetches.push_back(fetch.tenant.clone(), fetch.id),
@@ -107,6 +118,9 @@ impl FetchQueue {
 
     /// Returns a few fetches of one tenant or partition that have not started, if any.
     pub fn pop_new_fetches(&mut self) -> Vec<FetchId> {
+        if self.get_new_count() == 0 {
+            return pop_turn(&mut self.standbys);
+        }
         let has_takeover = self.get_new_count() > self.ordinary_fetches.get_length();
         if !self.ordinary_fetches.is_empty() && (self.overtaking_count < OVERTAKING_COUNT_MAX || !has_takeover) {
             let fetches = pop_turn(&mut self.ordinary_fetches);
@@ -152,6 +166,22 @@ fn pop_turn(queue: &mut FairQueue<FetchId>) -> Vec<FetchId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn start_resumes_before_most_first_results_and_standbys_last() {
+        let mut queue = FetchQueue::default();
+        // Ids below 1000 are standbys, the next 1000 resumes, and the last 1000 first results.
+        for request_id in 0..3000 {
+            let mut fetch = PendingFetch::create_resume(request_id);
+            fetch.request.is_standby = request_id < 1000;
+            fetch.request.resume.take_if(|_| request_id / 1000 != 1);
+            queue.push_fetch(&fetch, fetch.received_at);
+        }
+        let kinds = Vec::from_iter((0..3000).flat_map(|_| queue.pop_new_fetches()).map(|id| id.0 / 1000));
+        let first_result_count = kinds[..1000].iter().filter(|kind| **kind == 2).count();
+        assert_eq!(first_result_count, 1000 / (OVERTAKING_COUNT_MAX + 1));
+        assert_eq!(kinds[2000..], [0; 1000]);
+    }
 
     #[test]
     fn start_other_fetches_ahead_of_a_takeover_without_starving_it() {

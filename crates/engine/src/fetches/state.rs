@@ -64,7 +64,11 @@ impl PendingFetch {
     }
 
     pub(super) fn get_priority(&self) -> Priority {
-        if self.request.resume.is_some() { Priority::Resume } else { Priority::FirstResult }
+        match self.request.resume {
+            _ if self.request.is_standby => Priority::Standby,
+            Some(_) => Priority::Resume,
+            None => Priority::FirstResult,
+        }
     }
 
     pub(super) fn is_in_progress(&self, now: Instant) -> bool {

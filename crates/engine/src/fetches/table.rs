@@ -18,8 +18,7 @@ use super::queue::FetchQueue;
 use super::state::{Blocker, FetchId, FetchState, IN_PROGRESS_DURATION_MAX, PendingFetch};
 use crate::past_results::PastResponse;
 
-/// Enough to keep the disk busy. A tenant counts only with a few fetches, since they may be long.
-const IN_PROGRESS_COUNT_MAX: usize = 128;
+/// A tenant counts only with a few fetches, since they may be long.
 const TENANT_IN_PROGRESS_COUNT_MAX: usize = 16;
 /// The past results that the dataflow computes at a time. Each has the operator state of a whole view.
 /// A tenant gets half of those that the other tenants leave.
@@ -327,8 +326,8 @@ impl FetchTable {
         }
     }
 
-    /// Returns how many more fetches may be in progress.
-    pub fn count_free_slots(&mut self, now: Instant) -> usize {
+    /// Returns how many more fetches may be in progress, of `slot_count` in all.
+    pub fn count_free_slots(&mut self, slot_count: usize, now: Instant) -> usize {
         let mut counts = FxHashMap::<&str, usize>::default();
         self.recently_started.retain(|id| {
             let Some(entry) = self.entries.get(id).filter(|entry| entry.fetch.is_in_progress(now)) else {
@@ -345,12 +344,12 @@ impl FetchTable {
             true
         });
         let used_count = counts.values().map(|count| TENANT_IN_PROGRESS_COUNT_MAX.min(*count)).sum();
-        IN_PROGRESS_COUNT_MAX.saturating_sub(used_count)
+        slot_count.saturating_sub(used_count)
     }
 
     /// Returns the latest time at which a slot is free.
-    pub fn get_free_slot_time(&mut self, now: Instant) -> Instant {
-        if self.count_free_slots(now) > 0 {
+    pub fn get_free_slot_time(&mut self, slot_count: usize, now: Instant) -> Instant {
+        if self.count_free_slots(slot_count, now) > 0 {
             return now;
         }
         self.get_fetch(self.recently_started[0]).started_at.expect("it has started") + IN_PROGRESS_DURATION_MAX

@@ -130,12 +130,17 @@ impl Tab {
         }
     }
 
-    /// Records that the service ended subscription `id` with `code`. The tab continues without it.
+    /// Records that the service ended subscription `id` with `code`. The tab continues without it, unless an engine was
+    /// `unavailable`. The engine has then delayed its refusal by 5 s, which paces the retries.
     fn handle_refusal(&mut self, id: u32, code: &str, checker: &mut Checker, time_us: u64) {
         let Some(subscription) = self.client.remove_subscription(id) else { return };
         checker.recorder.statistics.checks.refused_subscription_count += 1;
         checker.recorder.record_refusal(format!("{}: {code}", subscription.tag.view.get_query_name()));
-        checker.close_subscription(subscription.tag.key, time_us);
+        let SubscriptionTag { key, slot, view, scheduled_time_us } = subscription.tag;
+        if code == "unavailable" && !self.is_antagonist {
+            self.replace_subscription(slot, view, checker, subscription.version.map_or(scheduled_time_us, |_| time_us));
+        }
+        checker.close_subscription(key, time_us);
     }
 
     fn is_issue_detail(&self, id: u32) -> bool {

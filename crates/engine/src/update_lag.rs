@@ -1,0 +1,116 @@
+//! Whether an engine keeps up with the log. It decides only which work is admitted, never a frontier.
+//!
+//! An engine that catches up after a pause is behind, and needs only to admit less. One that loses further time is
+//! overloaded, and must drop work. The writer's clock distinguishes them. Only its differences are used, so its offset is irrelevant.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The engine is behind if it lacks a record that a log server had reported this many samples ago.
+const BEHIND_SAMPLE_COUNT: usize = 2;
+
+/// Half of the limit on a delivery.
+const LOST_DURATION_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LoadLevel {
+    Current,
+    Behind,
+    Overloaded,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct LagSample {
+    pub sampled_at: Instant,
+    /// The highest record index that any log server has reported.
+    pub reported_index: u64,
+    pub received_index: u64,
+    /// The writer's clock at the newest received record.
+    pub record_unix_time_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct UpdateLag {
+    /// The newest `BEHIND_SAMPLE_COUNT`, oldest first.
+    samples: VecDeque<LagSample>,
+    /// Present while the engine is behind: how much its lag has grown from its minimum since then.
+    lost_duration: Option<Duration>,
+}
+
+impl UpdateLag {
+    pub fn is_sample_due(&self, now: Instant) -> bool {
+        self.samples.back().is_none_or(|sample| sample.sampled_at + SAMPLE_INTERVAL <= now)
+    }
+
+    pub fn add_sample(&mut self, sample: LagSample) {
+        let is_behind = self.samples.front().is_some_and(|oldest| sample.received_index < oldest.reported_index);
+        self.lost_duration = is_behind.then(|| {
+            let Some((lost_duration, previous)) = self.lost_duration.zip(self.samples.back()) else {
+                return Duration::ZERO;
+            };
+            match sample.record_unix_time_us.saturating_sub(previous.record_unix_time_us) {
+                // The engine waits for the log, so less work would not help.
+                0 => lost_duration,
+                advance_us => (lost_duration + (sample.sampled_at - previous.sampled_at))
+                    .saturating_sub(Duration::from_micros(advance_us)),
+            }
+        });
+        if self.samples.len() == BEHIND_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+    }
+
+    pub fn get_level(&self) -> LoadLevel {
+        match self.lost_duration {
+            None => LoadLevel::Current,
+            Some(duration) if duration < LOST_DURATION_MAX => LoadLevel::Behind,
+            Some(_) => LoadLevel::Overloaded,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LoadLevel::{Behind, Current, Overloaded};
+    use super::*;
+
+    /// The log has one record per millisecond for 20 s. `get_received_index` maps the elapsed milliseconds to the engine's
+    /// newest record, or to `None` while the engine is paused. Returns the levels without repetitions.
+    fn list_levels(get_received_index: impl Fn(u64) -> Option<u64>) -> Vec<LoadLevel> {
+        let mut lag = UpdateLag::default();
+        let start = Instant::now();
+        let mut levels = Vec::from_iter((0..20_000).step_by(100).filter_map(|elapsed_ms| {
+            let received_index = get_received_index(elapsed_ms)?.min(elapsed_ms);
+            lag.add_sample(LagSample {
+                sampled_at: start + Duration::from_millis(elapsed_ms),
+                reported_index: elapsed_ms,
+                received_index,
+                record_unix_time_us: 1000 * received_index,
+            });
+            Some(lag.get_level())
+        }));
+        levels.dedup();
+        levels
+    }
+
+    #[test]
+    fn report_an_overload_until_the_engine_has_caught_up() {
+        let levels = list_levels(|elapsed_ms| Some((elapsed_ms / 2).max((2 * elapsed_ms).saturating_sub(9000))));
+        assert_eq!(levels, [Current, Behind, Overloaded, Behind, Current]);
+    }
+
+    #[test]
+    fn report_no_overload_for_a_constant_delay_a_pause_or_a_stalled_feed() {
+        assert_eq!(list_levels(|elapsed_ms| Some(elapsed_ms.saturating_sub(50))), [Current]);
+        let catch_up_after_pause = |elapsed_ms: u64| match elapsed_ms {
+            ..1000 => Some(elapsed_ms),
+            1000..6000 => None,
+            _ => Some(2 * elapsed_ms - 11_000),
+        };
+        assert_eq!(list_levels(catch_up_after_pause), [Current, Behind, Current]);
+        assert_eq!(list_levels(|_| Some(1000)), [Current, Behind]);
+    }
+}
