@@ -214,7 +214,7 @@ impl Dataflow {
             return true;
         };
         let ends_live_views = work.of_live_views >= work_min;
-        if ends_live_views && self.has_takeover_backlog {
+        if ends_live_views && self.is_overloaded {
             return true;
         }
         self.move_tenant(slot, &tenant, ends_live_views, sink);
