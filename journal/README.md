@@ -11,6 +11,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The far side of a many-to-many join](fan-out.md)
 - [Operators and arrangements](operators.md)
 - [Errors as values](errors-as-values.md)
+- [Set functions, full joins and regular expressions](ordinary-sql.md)
 - [Ordered indexes and pages](ordered-reads.md)
 - [Limits and aggregates beyond the first table](limit-pushdown.md)
 - [Window functions and recursive queries](windows-and-recursion.md)

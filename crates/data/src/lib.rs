@@ -49,7 +49,7 @@ pub use expr::{
     resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default, resolve_function, resolve_in_list,
     resolve_operator, resolve_quantified,
 };
-pub use functions::Builtin;
+pub use functions::{Builtin, RegularExpression, SetColumn, resolve_percentile, resolve_set_function};
 pub use json::{append_json, append_json_row, append_json_string, parse_json};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};

@@ -97,3 +97,27 @@ CREATE TABLE items (id bigint PRIMARY KEY, size smallint, amount numeric, name v
 INSERT INTO items VALUES (1, 2, 1.0, 'a'), (2, NULL, 1.00, 'a'), (3, 1, NULL, 'b'), (4, 4, 2, NULL)
 UPDATE items SET size = 3, amount = 2.0 WHERE id < 3
 SELECT a.id, b.size, (SELECT count(*) FROM (SELECT amount, name::text FROM items ORDER BY id LIMIT 3) c WHERE c.amount = a.amount AND c.name = a.name) FROM (SELECT * FROM items LIMIT 9) a JOIN (SELECT max(size) AS size FROM items GROUP BY id / 2) b ON b.size = a.id
+
+-- Set functions of arrays and JSON, with their default column names.
+CREATE TABLE items (id integer PRIMARY KEY, tags text[], document jsonb, source json)
+INSERT INTO items VALUES (1, '{a,NULL,a}', '{"bb": [1, null, "x"], "c": null}', '{"b": [ 1 ,"\u00e9"], "b": {}}'), (2, NULL, NULL, NULL)
+UPDATE items SET tags = '{b}', document = '{"a": "q\"", "bb": []}' WHERE id = 2
+SELECT id, ARRAY(SELECT concat(tag, n, ordinality) FROM unnest(tags, ARRAY[7, 8]) WITH ORDINALITY t (tag, n)) AS zipped, ARRAY(SELECT tag FROM unnest(tags) tag) AS tags, ARRAY(SELECT k FROM jsonb_object_keys(document) k) AS keys, (SELECT json_object_agg(key, value)::text FROM json_each(source)) AS members, (SELECT jsonb_object_agg(key, value) FROM jsonb_each_text(document)) AS texts, e.* FROM items LEFT JOIN jsonb_array_elements_text(document -> 'bb') e ON true
+
+-- A series of months loses days, and a series ends at the largest integer.
+CREATE TABLE items (id integer PRIMARY KEY, due date)
+INSERT INTO items VALUES (1, '2024-01-31'), (2, NULL)
+UPDATE items SET due = '2024-03-30' WHERE id = 2
+SELECT id, month, day, n FROM items, generate_series(due, date '2024-04-30', '1 month') month, generate_series(due::timestamp, due - 1, '-13 hours') day, generate_series(9223372036854775806, 9223372036854775807, id) n
+
+-- Percentiles.
+CREATE TABLE items (id integer PRIMARY KEY, amount numeric, duration interval, name text)
+INSERT INTO items VALUES (1, 1.5, '1 mon', 'b'), (2, 7, '3 days 01:00', 'a'), (3, NULL, NULL, NULL), (4, -2, '00:00:07', 'c'), (6, 0.1, '-1 day', 'd')
+DELETE FROM items WHERE id = 4
+SELECT id % 2 AS parity, percentile_cont(0.3) WITHIN GROUP (ORDER BY amount DESC) AS a, percentile_cont(0.9) WITHIN GROUP (ORDER BY duration) AS b, percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FILTER (WHERE id > 1) AS c, percentile_disc(0) WITHIN GROUP (ORDER BY id) AS d FROM items GROUP BY 1
+
+-- USING of a chain of full joins.
+CREATE TABLE items (id integer PRIMARY KEY, amount integer)
+INSERT INTO items VALUES (1, 1), (2, 1), (3, 4), (4, NULL)
+UPDATE items SET amount = 9 WHERE id = 3
+SELECT id, to_jsonb(a) AS a, to_jsonb(b) AS b FROM items a FULL JOIN (SELECT amount AS id FROM items) b USING (id) FULL JOIN (SELECT id * 3 AS id FROM items) c USING (id)

@@ -152,6 +152,10 @@ impl<'a> Explainer<'a> {
                 format!("{name} {}{key}{order}{filter}", self.format_reference(scan))
             }
             Operator::SingleRow => "SingleRow".to_owned(),
+            Operator::Unnest(unnest) => {
+                let arrays = unnest.list_arrays().into_iter().map(|array| self.format_scalar(array));
+                format!("Unnest {}", Vec::from_iter(arrays).join(", "))
+            }
             Operator::Elements { array, output } => {
                 let name = self.names.get(output).map_or("element", String::as_str);
                 format!("Elements {name} of {}", self.format_scalar(array))

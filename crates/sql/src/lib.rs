@@ -7,6 +7,7 @@
 mod annotation;
 mod application;
 mod binder;
+mod block_copy;
 mod breaking_changes;
 mod collation_names;
 mod defaults;

@@ -73,6 +73,7 @@ pub enum Operator {
         array: Scalar,
         output: Variable,
     },
+    Unnest(Unnest),
     /// The input rows for which `predicate` is true.
     Filter {
         input: Box<Node>,
@@ -134,6 +135,25 @@ pub enum Operator {
     PreviousRows {
         columns: Vec<Variable>,
     },
+}
+
+/// One row per index of the longest array. A shorter array yields NULL, and a NULL array is empty.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Unnest {
+    /// Each output with its array, which is an expression over bindings.
+    pub columns: Vec<(Variable, Scalar)>,
+    /// The row's number, from 1.
+    pub ordinal: Variable,
+}
+
+impl Unnest {
+    pub fn list_outputs(&self) -> Vec<Variable> {
+        self.columns.iter().map(|(output, _)| *output).chain([self.ordinal]).collect()
+    }
+
+    pub fn list_arrays(&self) -> Vec<&Scalar> {
+        self.columns.iter().map(|(_, array)| array).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -276,6 +296,7 @@ impl Node {
             Operator::Scan(_)
             | Operator::SingleRow
             | Operator::Elements { .. }
+            | Operator::Unnest(_)
             | Operator::PreviousRows { .. }
             | Operator::TimeWindow { .. } => Vec::new(),
             Operator::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
@@ -297,6 +318,7 @@ impl Node {
             Operator::Scan(_)
             | Operator::SingleRow
             | Operator::Elements { .. }
+            | Operator::Unnest(_)
             | Operator::PreviousRows { .. }
             | Operator::TimeWindow { .. } => Vec::new(),
             Operator::Recursion(recursion) => vec![&recursion.base, &recursion.step],

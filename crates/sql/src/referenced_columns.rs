@@ -59,6 +59,7 @@ impl<'a> DependencyGraph<'a> {
         match item {
             Item::Table(reference) => self.tables.push(reference),
             Item::Map(output, scalar) => self.add_operands(*output, scalar.list_variables()),
+            Item::Unnest(unnest) => self.add_roots(unnest.list_arrays()),
             Item::Left { gate, .. } => self.add_roots(gate),
             Item::Reduce(reduce) => {
                 self.roots.extend(&reduce.group_key);

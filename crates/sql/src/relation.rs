@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use livejoin_data::{DataType, Datum, Schema, Table, TableId};
 
-use crate::plan::{Aggregate, Recursion, Scalar, SortKey, Variable, VariableInfo, Window};
+use crate::plan::{Aggregate, Recursion, Scalar, SortKey, Unnest, Variable, VariableInfo, Window};
 use crate::query::has_claim_prefix;
 use crate::scalar::{self, ScalarExt};
 
@@ -70,6 +70,8 @@ pub(crate) enum Item {
     Table(TableReference),
     /// One row with one computed column.
     Map(Variable, Scalar),
+    /// Each array is the column of a `Map`.
+    Unnest(Unnest),
     /// The rows of `input`, or one row of NULLs. `input` is evaluated only if `gate` is absent or true.
     Left {
         input: Block,
@@ -192,6 +194,7 @@ impl Item {
             Self::Table(reference) => reference.list_outputs(),
             Self::Map(variable, _) => [*variable].into(),
             Self::Left { input, .. } | Self::TopK(TopK { input, .. }) | Self::MaxOneRow(input) => input.list_outputs(),
+            Self::Unnest(unnest) => unnest.list_outputs().into_iter().collect(),
             Self::Semi(_) => VariableSet::new(),
             Self::Reduce(Reduce { group_key, aggregates, .. }) => {
                 group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output)).collect()
@@ -254,6 +257,7 @@ impl Item {
     fn list_scalars(&self) -> Vec<&Scalar> {
         match self {
             Self::Map(_, expression) => vec![expression],
+            Self::Unnest(unnest) => unnest.list_arrays(),
             Self::Left { gate, .. } => gate.iter().collect(),
             Self::Reduce(reduce) => reduce.aggregates.iter().flat_map(Aggregate::list_scalars).collect(),
             Self::TopK(TopK { limit, offset, .. }) => limit.iter().chain(offset).collect(),
@@ -269,7 +273,7 @@ impl Item {
 
     pub fn list_inputs(&self) -> Vec<&Block> {
         match self {
-            Self::Table(_) | Self::Map(..) | Self::PreviousRows(_) => Vec::new(),
+            Self::Table(_) | Self::Map(..) | Self::Unnest(_) | Self::PreviousRows(_) => Vec::new(),
             Self::Recursion(recursion) => vec![&recursion.base, &recursion.step],
             Self::Windows { input, .. }
             | Self::Left { input, .. }
@@ -283,7 +287,7 @@ impl Item {
 
     pub fn list_inputs_mut(&mut self) -> Vec<&mut Block> {
         match self {
-            Self::Table(_) | Self::Map(..) | Self::PreviousRows(_) => Vec::new(),
+            Self::Table(_) | Self::Map(..) | Self::Unnest(_) | Self::PreviousRows(_) => Vec::new(),
             Self::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
             Self::Windows { input, .. }
             | Self::Left { input, .. }

@@ -512,3 +512,27 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
         compile_statement(statement).unwrap_or_else(|error| panic!("{statement}: {error}"));
     }
 }
+
+#[test]
+fn check_the_keys_of_set_functions_and_full_joins() {
+    let is_accepted = |statement: &str| {
+        let schema_sql =
+            "CREATE TABLE items (id int PRIMARY KEY, project_id int, link_ids int[], owner text)".to_owned();
+        let queries_sql = format!(
+            "-- name: result\n-- allow: is_owner\nSELECT b.id {statement};
+            -- name: is_owner\nSELECT 1 FROM items WHERE project_id = :project AND owner = :jwt_sub"
+        );
+        Application::compile(&ApplicationSource { schema_sql, queries_sql, config_toml: None }, None).is_ok()
+    };
+    assert!(is_accepted("FROM items a, unnest(a.link_ids) k, items b WHERE a.project_id = :project AND b.id = k"));
+    for statement in [
+        "FROM items a, unnest(a.link_ids || :ids::int[]) k, items b WHERE a.project_id = :project AND b.id = k",
+        "FROM items a, unnest(a.link_ids, :ids::int[]) u (j, k), items b WHERE a.project_id = :project AND b.id = k",
+        "FROM items a, unnest(:ids::int[]) k, items b WHERE a.project_id = :project AND b.id = k",
+        "FROM generate_series(:project::int, :project + 5) k, items b WHERE b.project_id = k",
+        "FROM (SELECT * FROM items WHERE project_id = :project) a FULL JOIN items b ON b.id = a.id",
+        "FROM items a FULL JOIN items b ON b.id = a.id AND a.project_id = :project",
+    ] {
+        assert!(!is_accepted(statement), "{statement}");
+    }
+}

@@ -30,6 +30,9 @@ pub enum AggregateFunction {
         has_rows: bool,
     },
     JsonbAgg,
+    /// Each input of these two is `json_build_object(key, value)`.
+    JsonObjectAgg,
+    JsonbObjectAgg,
     /// Holds the separator, which is text or NULL.
     StringAgg(Value),
 }
@@ -90,10 +93,24 @@ impl AggregateFunction {
         use AggregateFunction::*;
         let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
         let (json_agg, string_agg) = (JsonAgg { has_rows: false }, StringAgg(Value::new(Datum::Null)));
-        [Count, Sum, Avg, Min, Max, BoolAnd, BoolOr, ArrayAgg, json_agg, JsonbAgg, string_agg]
-            .into_iter()
-            .find(|function| function.get_name() == name)
-            .or((name == "every").then_some(BoolAnd))
+        [
+            Count,
+            Sum,
+            Avg,
+            Min,
+            Max,
+            BoolAnd,
+            BoolOr,
+            ArrayAgg,
+            json_agg,
+            JsonbAgg,
+            JsonObjectAgg,
+            JsonbObjectAgg,
+            string_agg,
+        ]
+        .into_iter()
+        .find(|function| function.get_name() == name)
+        .or((name == "every").then_some(BoolAnd))
     }
 
     pub fn get_name(&self) -> &'static str {
@@ -108,6 +125,8 @@ impl AggregateFunction {
             Self::ArrayAgg => "array_agg",
             Self::JsonAgg { .. } => "json_agg",
             Self::JsonbAgg => "jsonb_agg",
+            Self::JsonObjectAgg => "json_object_agg",
+            Self::JsonbObjectAgg => "jsonb_object_agg",
             Self::StringAgg(_) => "string_agg",
         }
     }
@@ -125,15 +144,23 @@ impl AggregateFunction {
             (Self::Min | Self::Max, data_type) if data_type.is_comparable() => data_type,
             (Self::BoolAnd | Self::BoolOr, Boolean) => Boolean,
             (Self::ArrayAgg, data_type) => data_type.into_array(),
-            (Self::JsonAgg { .. }, _) => Json,
-            (Self::JsonbAgg, _) => Jsonb,
+            (Self::JsonAgg { .. }, _) | (Self::JsonObjectAgg, Json) => Json,
+            (Self::JsonbAgg, _) | (Self::JsonbObjectAgg, Json) => Jsonb,
             _ => return None,
         })
     }
 
     /// Returns whether the result depends on the order of the inputs.
     pub fn depends_on_order(&self) -> bool {
-        matches!(self, Self::ArrayAgg | Self::JsonAgg { .. } | Self::JsonbAgg | Self::StringAgg(_))
+        matches!(
+            self,
+            Self::ArrayAgg
+                | Self::JsonAgg { .. }
+                | Self::JsonbAgg
+                | Self::JsonObjectAgg
+                | Self::JsonbObjectAgg
+                | Self::StringAgg(_)
+        )
     }
 
     /// Computes the result of a function that [depends on order](Self::depends_on_order) from all its inputs, NULLs
@@ -152,6 +179,9 @@ impl AggregateFunction {
             Self::ArrayAgg => collect_array(inputs.map(Ok), arena),
             Self::JsonAgg { has_rows } => finish_json(&write_json_array(inputs, *has_rows)?, false, arena),
             Self::JsonbAgg => finish_json(&write_json_array(inputs, false)?, true, arena),
+            Self::JsonObjectAgg | Self::JsonbObjectAgg => {
+                finish_json(&merge_json_objects(inputs)?, *self == Self::JsonbObjectAgg, arena)
+            }
             Self::StringAgg(separator) => {
                 join_texts(inputs, separator.as_datum().as_str().unwrap_or("").as_bytes(), arena)
             }
@@ -174,6 +204,19 @@ fn write_json_array<'a>(elements: impl Iterator<Item = Datum<'a>>, has_rows: boo
         check_value_size(text.len())?;
     }
     text.push(b']');
+    Ok(text)
+}
+
+/// Formats the members of `objects`, each of which has one, as `json_object_agg` does.
+fn merge_json_objects<'a>(objects: impl Iterator<Item = Datum<'a>>) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
+    for object in objects {
+        let Datum::Json([b'{', member @ .., b'}']) = object else { panic!("{object:?} is not a json object") };
+        text.extend_from_slice(if text.is_empty() { b"{ " } else { b", " });
+        text.extend_from_slice(member);
+        check_value_size(text.len())?;
+    }
+    text.extend_from_slice(b" }");
     Ok(text)
 }
 

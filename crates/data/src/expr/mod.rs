@@ -201,7 +201,8 @@ impl<C> Expr<C> {
     /// depends on the settings or a collation.
     pub fn new_call(function: Function, arguments: Vec<Self>, data_type: DataType) -> Self {
         let needs_collation =
-            arguments.first().is_some_and(|it| CollatedFunction::from_function(&function, &it.data_type).is_some());
+            arguments.first().is_some_and(|it| CollatedFunction::from_function(&function, &it.data_type).is_some())
+                || matches!(function, Function::Builtin(builtin) if builtin.is_regex_operator());
         let mut call = Self { kind: ExprKind::Call(function, arguments), data_type };
         if !needs_collation && !call.depends_on_settings() {
             _ = call.fold_constant();

@@ -30,8 +30,11 @@ impl Parameter {
             "anyarray" => Self::AnyArray,
             "anynonarray" => Self::AnyNonArray,
             "any" => Self::Any,
-            "text[]" => Self::Exact(DataType::Text.into_array()),
-            _ => Self::Exact(DataType::from_name(text, &[]).expect("signatures name built-in types")),
+            _ => {
+                let data_type = DataType::from_name(text.trim_end_matches("[]"), &[]);
+                let data_type = data_type.expect("signatures name built-in types");
+                Self::Exact(if text.ends_with("[]") { data_type.into_array() } else { data_type })
+            }
         }
     }
 

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Expr, ExprKind, Function};
 use crate::error::Result;
-use crate::functions::{Builtin, Call};
+use crate::functions::{Builtin, Call, SERIES_COLUMN};
 use crate::settings::{get_text_type, is_jsonb_scalar_type};
 use crate::{AggregateFunction, DataType, Datum, ForeignType, Interval, SessionSettings, Setting, TypeError};
 
@@ -163,7 +163,7 @@ impl<C> Expr<C> {
                 }
                 "to_json" | "to_jsonb" | "array_to_json" | "json_build_object" | "jsonb_build_object"
                 | "json_build_array" | "jsonb_build_array" | "row_to_json" => Some(Dependency::JsonOutput),
-                "+" | "-" if has_time_zone(&self.data_type) => Some(Dependency::TimeFunction(builtin)),
+                "+" | "-" | SERIES_COLUMN if has_time_zone(&self.data_type) => Some(Dependency::TimeFunction(builtin)),
                 "date_bin" | "date_part" | "date_trunc" | "extract" | "timezone" | "to_char" => {
                     Some(Dependency::TimeFunction(builtin))
                 }
@@ -372,7 +372,7 @@ impl SettingsBinder {
         zone_index: Option<usize>,
         result_type: &DataType,
     ) -> Result<()> {
-        if matches!(builtin.get_name(), "+" | "-") {
+        if matches!(builtin.get_name(), "+" | "-" | SERIES_COLUMN) {
             return Ok(());
         }
         let samples =

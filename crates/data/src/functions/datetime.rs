@@ -72,7 +72,7 @@ fn add_days(midnight: i64, days: i64) -> Result<Datum<'static>> {
 }
 
 /// Months and days are added to the local time of a `timestamp with time zone`, each with its own conversion to UTC.
-fn add_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
+pub(super) fn add_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     let mut timestamp = call.get_timestamp(0);
     let interval = call.get_interval(1);
     let zone = call.get_source_zone(0);
@@ -121,7 +121,7 @@ fn subtract_timestamps(call: &Call<'_, '_>) -> Result<Interval> {
 }
 
 /// Returns `left + sign × right`.
-fn combine_intervals(left: Interval, right: Interval, sign: i128) -> Result<Interval> {
+pub(super) fn combine_intervals(left: Interval, right: Interval, sign: i128) -> Result<Interval> {
     let (left, right) = (left.to_fields(), right.to_fields());
     Interval::from_fields(std::array::from_fn(|index| left[index] + sign * right[index]))
 }

@@ -64,7 +64,7 @@ fn register_accessors(catalog: &mut Catalog, json: &str) {
     });
 }
 
-fn get_node<'a>(call: &Call<'a, '_>, index: usize) -> JsonNode<'a> {
+pub(super) fn get_node<'a>(call: &Call<'a, '_>, index: usize) -> JsonNode<'a> {
     JsonNode::from_valid(call.get_text(index))
 }
 
@@ -129,7 +129,7 @@ fn build_object<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
 }
 
 /// Returns a child as json or jsonb, or as text without the quotes of a string, according to the result type.
-fn convert_child<'a>(call: &Call<'a, '_>, child: Option<&'a str>) -> Result<Datum<'a>> {
+pub(super) fn convert_child<'a>(call: &Call<'a, '_>, child: Option<&'a str>) -> Result<Datum<'a>> {
     Ok(match (child.map(str::trim_ascii), call.result_type) {
         (None, _) | (Some("null"), DataType::Text) => Datum::Null,
         (Some(child), DataType::Json) => Datum::Json(child.as_bytes()),

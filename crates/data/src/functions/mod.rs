@@ -7,6 +7,9 @@ mod json;
 mod json_containment;
 mod like;
 mod math;
+mod percentile;
+mod regex;
+mod sets;
 mod string;
 mod to_char;
 mod work_budget;
@@ -21,7 +24,12 @@ pub(crate) use datetime::scale_interval;
 pub(crate) use json::finish_json;
 pub(crate) use json_containment::may_exceed_containment_budget;
 pub(crate) use like::{match_folded_pattern, match_pattern};
+pub use percentile::resolve_percentile;
+pub(crate) use sets::SERIES_COLUMN;
+pub use sets::{SetColumn, resolve_set_function};
 use work_budget::WorkBudget;
+
+pub use self::regex::RegularExpression;
 
 use crate::datum::decode_utf8;
 use crate::error::Result;
@@ -118,6 +126,9 @@ pub(crate) fn find_overloads(name: &str) -> &'static [Builtin] {
         to_char::register_functions(&mut catalog);
         array::register_functions(&mut catalog);
         json::register_functions(&mut catalog);
+        regex::register_functions(&mut catalog);
+        sets::register_functions(&mut catalog);
+        percentile::register_functions(&mut catalog);
         catalog
     });
     CATALOG.0.get(name).map_or(&[], Vec::as_slice)

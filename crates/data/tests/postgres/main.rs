@@ -7,4 +7,5 @@ mod collations;
 mod encodings;
 mod expressions;
 mod oracle;
+mod regex;
 mod values;

@@ -202,6 +202,7 @@ impl<'a> Compiler<'a> {
                 }
                 self.add_operator(relation, values)
             }
+            plan::Operator::Unnest(unnest) => self.compile_unnest(unnest, scope),
             plan::Operator::Filter { input, predicate } => self.compile_filter(node, input, predicate, scope),
             plan::Operator::Map { input, columns } => self.compile_map(input, columns, scope),
             plan::Operator::Join { kind, left, right } => self.compile_join(*kind, left, right, scope),
@@ -225,6 +226,18 @@ impl<'a> Compiler<'a> {
 
     pub fn get_table(&self, scan: &plan::Scan) -> &'a Table {
         self.schema.get_table(scan.table).expect("a scanned table exists")
+    }
+
+    fn compile_unnest(&mut self, unnest: &plan::Unnest, scope: Scope<'a>) -> Relation<'a> {
+        let mut relation = self.create_relation(scope);
+        let (arrays, outputs) = (unnest.list_arrays(), unnest.list_outputs());
+        let values = Values::Unnest(arrays.iter().map(|array| relation.resolve(array)).collect());
+        relation.replace_sources(outputs.iter().copied(), false);
+        if arrays.iter().any(|array| self.can_fail(array)) {
+            relation.row_errors.0.push(Location { source: 0, column: outputs.len() as u32 });
+            self.fallible_variables.extend(outputs);
+        }
+        self.add_operator(relation, values)
     }
 
     fn compile_filter(

@@ -27,6 +27,8 @@ const STATEMENTS: &[&str] = &[
     "SELECT id FROM issues s WHERE $tenant ORDER BY title, id LIMIT 2",
     "SELECT id FROM issues s WHERE title >= '2' AND $tenant ORDER BY title, id LIMIT 2",
     "SELECT id FROM issues s WHERE title::int > 1 AND $tenant ORDER BY title::int DESC, id LIMIT 2 OFFSET 1",
+    "SELECT id, n FROM issues s, generate_series(1, title::int) n WHERE n > 1 AND $tenant",
+    "SELECT s.id, l.name FROM issues s FULL JOIN labels l ON l.id = s.title::int WHERE s.id > 0 AND $tenant",
     "SELECT min(title), max(title), count(title) FROM issues s WHERE $tenant",
     "SELECT total FROM (SELECT team_id, sum(title::int) AS total FROM issues GROUP BY 1) s WHERE $tenant",
     "SELECT n FROM (SELECT team_id, count(*) AS n FROM issues WHERE title::int > 1 GROUP BY 1) s WHERE $tenant",

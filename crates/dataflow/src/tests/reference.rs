@@ -128,6 +128,19 @@ impl Evaluator<'_> {
         match &node.operator {
             Operator::Scan(scan) => Ok(self.evaluate_scan(scan, bindings)),
             Operator::SingleRow | Operator::PreviousRows { .. } => Ok(vec![bindings.clone()]),
+            Operator::Unnest(unnest) => {
+                let arrays = Vec::from_iter(unnest.list_arrays().into_iter().map(|it| evaluate_scalar(it, bindings)));
+                if arrays.iter().any(is_error) {
+                    return Ok(vec![create_undecided_row(bindings, &unnest.list_outputs())]);
+                }
+                let arrays = Vec::from_iter(arrays.iter().map(|it| it.as_datum().as_array().unwrap_or_default()));
+                let build_row = |index: usize| {
+                    let elements = arrays.iter().map(|array| array.iter().nth(index).unwrap_or(Datum::Null));
+                    let values = elements.chain([Datum::Integer(index as i64 + 1)]).map(Value::new);
+                    extend_row(bindings, unnest.list_outputs().into_iter().zip(values))
+                };
+                Ok((0..arrays.iter().map(|array| array.iter().count()).max().unwrap()).map(build_row).collect())
+            }
             Operator::Elements { array, output } => {
                 let array = evaluate_scalar(array, bindings);
                 if is_error(&array) {

@@ -286,6 +286,12 @@ impl Generator<'_> {
         } else if !scope.local.is_empty() && self.take_subquery(10) {
             let (sql, operands) = self.generate_join(&outer);
             return (format!("({sql} CROSS JOIN (SELECT 1) {alias})"), operands);
+        } else if self.take_subquery(6) {
+            return self.generate_full_join(&alias);
+        } else if self.take_subquery(8) {
+            let (call, family) = self.generate_set_call(&scope.create_child());
+            let sql = format!("LATERAL (SELECT * FROM {call} WITH ORDINALITY elements (c1, c2))");
+            (sql, vec![family, Family::Integer])
         } else if self.random.draw_percent(3) {
             let rows = [(); 3].map(|()| format!("({})", self.generate_expression(&outer, Family::Integer, 0)));
             (format!("(SELECT * FROM (VALUES {}) list (c1))", rows.join(", ")), vec![Family::Integer])
@@ -295,6 +301,36 @@ impl Generator<'_> {
         let create_operand =
             |(family, number)| Operand { sql: format!("{alias}.c{number}"), family, origin: Origin::DerivedColumn };
         (format!("{sql} {alias}"), families.into_iter().zip(1..).map(create_operand).collect())
+    }
+
+    /// PostgreSQL needs an equality in the condition.
+    fn generate_full_join(&mut self, alias: &str) -> (String, Vec<Operand>) {
+        let [(left, left_operands), (right, right_operands)] =
+            ["a", "b"].map(|suffix| self.generate_table_item(&format!("{alias}{suffix}")));
+        let mut conditions = self.generate_equalities(&left_operands, &right_operands);
+        let scope = Scope { local: [left_operands, right_operands].concat(), outer: Vec::new() };
+        let subquery_budget = std::mem::take(&mut self.subquery_budget);
+        if !conditions.is_empty() && self.random.draw_percent(25) {
+            conditions.extend([format!("{alias}a.number = {alias}b.number"), self.generate_condition(&scope, 1)]);
+        }
+        self.subquery_budget = subquery_budget;
+        let constraint = if conditions.is_empty() {
+            "USING (number)".to_owned()
+        } else {
+            format_clause("ON ", &conditions, " AND ")
+        };
+        (format!("({left} FULL JOIN {right} {constraint})"), scope.local)
+    }
+
+    fn generate_set_call(&mut self, scope: &Scope) -> (String, Family) {
+        let (template, argument_family, family) = *self.random.choose_item(&[
+            ("unnest({a})", Family::IntegerArray, Family::Integer),
+            ("unnest({a})", Family::TextArray, Family::Text),
+            ("generate_series(2, {a} % 5, -1)", Family::Integer, Family::Integer),
+            ("jsonb_array_elements('[]' || {a})", Family::Jsonb, Family::Jsonb),
+            ("jsonb_array_elements_text('[]' || {a})", Family::Jsonb, Family::Text),
+        ]);
+        (template.replace("{a}", &self.generate_expression(scope, argument_family, 1)), family)
     }
 
     pub fn generate_table_item(&mut self, alias: &str) -> (String, Vec<Operand>) {

@@ -1,6 +1,6 @@
 //! Calls of aggregate functions.
 
-use livejoin_data::{AggregateCall, AggregateFunction, Collation, DataType};
+use livejoin_data::{AggregateCall, AggregateFunction, Collation, DataType, resolve_percentile};
 use sqlparser::ast::{Expr, OrderByExpr};
 use sqlparser::tokenizer::Location;
 
@@ -30,6 +30,21 @@ pub(super) struct AggregateSyntax<'a> {
 }
 
 impl ExpressionBinder<'_, '_> {
+    /// Binds `name(fraction) WITHIN GROUP (ORDER BY key) FILTER (WHERE filter)`.
+    pub(super) fn bind_percentile(
+        &mut self,
+        name: &str,
+        fraction: &Expr,
+        key: &OrderByExpr,
+        filter: Option<&Expr>,
+    ) -> Result<Scalar> {
+        let fraction = self.bind_expression(fraction)?;
+        let (arguments, order_by) = (vec![&key.expr], std::slice::from_ref(key));
+        let syntax = AggregateSyntax { name: "array_agg", arguments, is_distinct: false, filter, order_by };
+        let values = self.bind_aggregate(&syntax)?;
+        self.check_resolved(resolve_percentile(name, fraction, values))
+    }
+
     pub(super) fn bind_aggregate(&mut self, syntax: &AggregateSyntax<'_>) -> Result<Scalar> {
         let location = self.binder.location;
         let Some(aggregation) = &mut self.aggregation else {

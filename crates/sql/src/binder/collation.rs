@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
     AggregateFunction, CaseConversion, CollatedFunction, Collation, CollationDefinition, CollationProvider, Collations,
-    Column, DataType, ExprKind, Function, SessionSettings, TextCast, resolve_function,
+    Column, DataType, ExprKind, Function, RegularExpression, SessionSettings, TextCast, resolve_function,
 };
 
 use super::derivation::{Derivation, ForeignColumn};
@@ -71,6 +71,15 @@ impl<'a> CollationResolver<'a> {
         self.set_derivation(variable, Derivation::from_column(column, settings));
     }
 
+    /// Gives `variable`, which is an element of `array`, the array's collation.
+    pub fn define_element(&mut self, variable: Variable, array: &Scalar) -> Result<()> {
+        match self.derive_collation(array) {
+            Derivation::Foreign(column) => return Err(column.describe_refusal("unnest")),
+            derivation => self.set_derivation(variable, derivation.into_implicit()),
+        }
+        Ok(())
+    }
+
     /// `COLLATE` in a subquery is implicit for the query that reads its column `variable`.
     pub fn make_implicit(&mut self, variable: Variable) {
         self.set_derivation(variable, self.get_derivation(variable).into_implicit());
@@ -126,6 +135,7 @@ impl<'a> CollationResolver<'a> {
         let input = Derivation::merge_all(derivations);
         input.check_explicit_conflict()?;
         self.check_encoding(function)?;
+        self.check_regex(function, arguments, &input)?;
         let argument_type = arguments.first().map_or(&DataType::Unknown, |argument| &argument.data_type);
         if let Some(collated) = CollatedFunction::from_function(function, argument_type) {
             let collation = self.resolve_function_collation(collated, &input, argument_type)?;
@@ -250,11 +260,34 @@ impl<'a> CollationResolver<'a> {
         Ok(collation)
     }
 
+    /// If `function` matches a regular expression, checks that its pattern has PostgreSQL's meaning under `input`.
+    fn check_regex(&self, function: &Function, arguments: &[Scalar], input: &Derivation) -> Result<()> {
+        let predicate = if let Function::Any(inner) | Function::All(inner) = function { inner } else { function };
+        if !matches!(predicate, Function::Builtin(builtin) if builtin.is_regex_operator()) {
+            return Ok(());
+        }
+        let operation = describe_function(function);
+        let Some(pattern) = strip_markers(&arguments[1]).as_literal().filter(|_| predicate == function) else {
+            return Err(format!("the pattern of {operation} must be one constant; for a client's text, use ILIKE"));
+        };
+        let regex =
+            RegularExpression::compile(pattern.as_str().unwrap_or_default(), function.get_name().ends_with('*'))?;
+        let name = input.get_name(&operation)?;
+        if regex.depends_on_collation && !self.load_collation(name)?.is_c() {
+            return Err(format!(
+                "a regular expression that ignores case or has a class such as \\w is not supported under collation \
+                 \"{name}\"; list the characters, as in [0-9], or add COLLATE \"C\" to classify only ASCII"
+            ));
+        }
+        Ok(())
+    }
+
     fn check_encoding(&self, function: &Function) -> Result<()> {
         match (&self.collations.encoding, function) {
             (Some(_), Function::Any(predicate) | Function::All(predicate)) => self.check_encoding(predicate),
             (Some(encoding), Function::Builtin(builtin))
                 if contains_word(BYTE_FUNCTIONS, builtin.get_name())
+                    || builtin.is_regex_operator()
                     || encoding == "SQL_ASCII" && contains_word(CHARACTER_FUNCTIONS, builtin.get_name()) =>
             {
                 Err(describe_encoding_refusal(&describe_function(function), encoding))

@@ -303,7 +303,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         if over.is_none() && within_group.is_empty() && is_window_function(&name) {
             bail!(location, "window function {name} needs an OVER clause");
         }
-        if !within_group.is_empty()
+        let is_percentile = matches!(name.as_str(), "percentile_cont" | "percentile_disc");
+        if !within_group.is_empty() && !is_percentile
             || null_treatment.is_some()
             || *uses_odbc_syntax
             || *parameters != FunctionArguments::None
@@ -333,6 +334,13 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             _ => bail!(location, "only ORDER BY is supported after the arguments of function {name}"),
         };
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        if is_percentile {
+            let ([fraction], [key], [], false, None) = (&arguments[..], &within_group[..], order_by, is_distinct, over)
+            else {
+                bail!(location, "expected {name}(fraction) WITHIN GROUP (ORDER BY value), without OVER");
+            };
+            return self.bind_percentile(&name, fraction, key, filter.as_deref());
+        }
         if over.is_some() || is_aggregate(&name) {
             let syntax = AggregateSyntax { name: &name, arguments, is_distinct, filter: filter.as_deref(), order_by };
             return match over {

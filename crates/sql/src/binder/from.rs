@@ -1,7 +1,8 @@
 //! `FROM` clauses: tables, derived tables and joins.
 
 use livejoin_data::{
-    DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_operator, truncate_name,
+    DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_function, resolve_operator,
+    truncate_name,
 };
 use sqlparser::ast::{
     self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableInheritance, TableWithJoins,
@@ -42,6 +43,7 @@ enum OuterSide {
     Neither,
     Left,
     Right,
+    Both,
 }
 
 impl Binder<'_> {
@@ -76,14 +78,12 @@ impl Binder<'_> {
                     (OuterSide::Right, Some(constraint))
                 }
                 JoinOperator::CrossJoin(JoinConstraint::None) if !join.global => (OuterSide::Neither, None),
-                JoinOperator::FullOuter(_) => bail!(
-                    self.locate_factor(&join.relation),
-                    "FULL JOIN is not supported; use LEFT JOIN, and UNION ALL with NOT EXISTS"
-                ),
+                JoinOperator::FullOuter(constraint) => (OuterSide::Both, Some(constraint)),
                 _ => bail!(self.locate_factor(&join.relation), "this kind of join is not PostgreSQL syntax"),
             };
             let extended_scope = lateral_scope.nest_namespace(&left.namespace);
-            let right_scope = if outer_side == OuterSide::Right { lateral_scope } else { extended_scope };
+            let right_scope =
+                if matches!(outer_side, OuterSide::Right | OuterSide::Both) { lateral_scope } else { extended_scope };
             let right = self.bind_factor(&join.relation, scope, right_scope)?;
             self.location = self.locate_factor(&join.relation);
             left = self.join_factors(left, right, outer_side, constraint, scope)?;
@@ -105,11 +105,13 @@ impl Binder<'_> {
         let using_pairs: Vec<[Variable; 2]> = using_names.iter().map(resolve_sides).collect::<Result<_>>()?;
         let order = match outer_side {
             OuterSide::Right => self.combine_orders(&right, &left, true),
+            OuterSide::Both => Vec::new(),
             _ => self.combine_orders(&left, &right, outer_side == OuterSide::Left),
         };
         let mut namespace = merge_namespaces(left.namespace, right.namespace, location)?;
         let (mut block, mut other) =
             if outer_side == OuterSide::Right { (right.block, left.block) } else { (left.block, right.block) };
+        let right_block = (outer_side == OuterSide::Both).then(|| std::mem::take(&mut other));
         if let Some(JoinConstraint::On(condition)) = constraint {
             self.bind_condition(condition, "JOIN conditions", scope.nest_namespace(&namespace), &mut other)?;
         }
@@ -120,7 +122,9 @@ impl Binder<'_> {
             other.add_predicate(self.assign_collations(equality, location)?);
             merged_values.push(merge_using_column(operands, outer_side).map_err(attach_location(location))?);
         }
-        if outer_side == OuterSide::Neither {
+        if let Some(right_block) = right_block {
+            block = self.build_full_join(block, right_block, other)?;
+        } else if outer_side == OuterSide::Neither {
             block.append(other);
         } else {
             self.non_null_variables = &self.non_null_variables - &other.list_outputs();
@@ -138,13 +142,16 @@ impl Binder<'_> {
     fn bind_factor(&mut self, factor: &TableFactor, scope: Scope<'_>, lateral_scope: Scope<'_>) -> Result<BoundFrom> {
         let location = self.locate_factor(factor);
         self.location = location;
+        if let Some(call) = self.read_set_call(factor)? {
+            let mut from = self.bind_set_call(&call, lateral_scope)?;
+            call.alias.iter().try_for_each(|alias| apply_alias(&mut from.namespace, alias))?;
+            return Ok(from);
+        }
         let (mut from, alias) = match factor {
-            TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } | TableFactor::UNNEST { .. } => {
-                bail!(location, "functions in FROM are not supported; to match a list, use = ANY(:list)")
-            }
             TableFactor::Table {
                 name,
                 alias,
+                args: None,
                 sample: None,
                 version: None,
                 json_path: None,
@@ -164,7 +171,10 @@ impl Binder<'_> {
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 (self.bind_nested(location, |binder| binder.bind_joins(table_with_joins, scope, lateral_scope))?, alias)
             }
-            _ => bail!(location, "only tables, subqueries and joins are supported in FROM, without TABLESAMPLE"),
+            _ => bail!(
+                location,
+                "only tables, subqueries, functions and joins are supported in FROM, without TABLESAMPLE"
+            ),
         };
         let is_join = matches!(factor, TableFactor::NestedJoin { .. });
         let source = (!is_join).then(|| self.define_row_source(&mut from, location));
@@ -327,6 +337,7 @@ fn merge_using_column(mut sides: Vec<Scalar>, outer_side: OuterSide) -> Result<S
         OuterSide::Neither => sides.iter().position(|side| side.data_type == data_type).unwrap_or(0),
         OuterSide::Left => 0,
         OuterSide::Right => 1,
+        OuterSide::Both => return resolve_function("coalesce", sides),
     };
     coerce_implicitly(sides.swap_remove(index), &data_type)
 }

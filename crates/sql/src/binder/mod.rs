@@ -11,6 +11,7 @@ mod derivation;
 mod domain_arrays;
 mod expression;
 mod from;
+mod full_join;
 mod operator;
 mod order;
 mod parameter_types;
@@ -19,6 +20,7 @@ mod recursion;
 mod refused_syntax;
 mod scope;
 mod select;
+mod set_functions;
 mod settings;
 mod subquery;
 mod syntax;
@@ -27,6 +29,7 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::ops::RangeFrom;
 
 use livejoin_data::{
     Collation, DataType, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
@@ -134,11 +137,7 @@ fn bind_syntax_tree(
     let settings_checksum = binder.settings.compute_checksum();
     binder.check_domain_inputs(&query.block)?;
 
-    let mut names = BTreeSet::new();
-    if let Some(column) = query.columns.iter().find(|column| !names.insert(&column.name)) {
-        bail!(column.location, "result column name \"{}\" is used more than once; rename one with AS", column.name);
-    }
-    let columns = query.columns.into_iter().map(|column| (column.name, column.variable)).collect();
+    let columns = rename_repeated_columns(query.columns.into_iter().map(|it| (it.name, it.variable)).collect());
     Ok(BoundStatement {
         variables: binder.variables,
         block: query.block,
@@ -151,6 +150,21 @@ fn bind_syntax_tree(
         empty_table_names: binder.empty_table_names,
         rounded_comparison_count: binder.rounded_comparison_count,
     })
+}
+
+/// Appends to each repetition of a name the lowest suffix from `_2` on that gives a name which no other column has.
+fn rename_repeated_columns(mut columns: Vec<(String, Variable)>) -> Vec<(String, Variable)> {
+    let mut used_names = BTreeSet::from_iter(columns.iter().map(|(name, _)| name.clone()));
+    let mut next_numbers: BTreeMap<String, RangeFrom<usize>> = BTreeMap::new();
+    for (name, _) in &mut columns {
+        let Some(numbers) = next_numbers.get_mut(name) else {
+            next_numbers.insert(name.clone(), 2..);
+            continue;
+        };
+        let new_name = numbers.map(|number| format!("{name}_{number}")).find(|it| used_names.insert(it.clone()));
+        *name = new_name.expect("the numbers are unbounded");
+    }
+    columns
 }
 
 /// Returns the value of a column's default, or `None` if only the primary database can evaluate it.

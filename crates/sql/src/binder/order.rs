@@ -34,6 +34,7 @@ impl Binder<'_> {
         let list_columns = |item: &Item| match item {
             Item::Table(reference) => Vec::from_iter(reference.list_primary_key(self.schema)),
             Item::Reduce(reduce) => reduce.group_key.clone(),
+            Item::Unnest(unnest) => vec![unnest.ordinal],
             Item::Left { input, .. } | Item::Windows { input, .. } => self.list_identifying_columns(input),
             Item::TopK(top_k) => self.list_identifying_columns(&top_k.input),
             _ => Vec::new(),

@@ -27,6 +27,7 @@ const JSON_FUNCTIONS: [&str; 6] =
 /// What the row of a [`NamedRelation`] consists of.
 #[derive(Clone, Default)]
 pub(super) enum RowSource {
+    /// Also that of a function.
     #[default]
     Join,
     /// As in PostgreSQL, the fields keep their names under a column alias. `key` is NULL only if an outer join has no match.
@@ -110,11 +111,12 @@ impl ExpressionBinder<'_, '_> {
         }
     }
 
-    /// Binds the arguments of an aggregate. Also returns whether the only one is a whole row.
+    /// Binds the arguments of an aggregate. Also returns whether they became one value: a whole row, or a key with its value.
     pub(super) fn bind_aggregate_arguments(&mut self, syntax: &AggregateSyntax<'_>) -> Result<(Vec<Scalar>, bool)> {
         let name = syntax.name.strip_prefix("pg_catalog.").unwrap_or(syntax.name);
         let row = match (name, &syntax.arguments[..]) {
             ("json_agg" | "jsonb_agg" | "count", [argument]) if !syntax.is_distinct => self.bind_whole_row(argument)?,
+            ("json_object_agg" | "jsonb_object_agg", _) => return Ok((vec![self.bind_member(syntax)?], true)),
             _ => None,
         };
         Ok(match row {
@@ -128,6 +130,19 @@ impl ExpressionBinder<'_, '_> {
                 (arguments, false)
             }
         })
+    }
+
+    /// Binds the key and the value of `json_object_agg` as an object with one member.
+    fn bind_member(&mut self, syntax: &AggregateSyntax<'_>) -> Result<Scalar> {
+        let location = self.binder.location;
+        if syntax.arguments.len() != 2 || syntax.is_distinct {
+            bail!(location, "{} takes a key and a value, and is not supported with DISTINCT", syntax.name);
+        }
+        let arguments = self.bind_expressions(syntax.arguments.iter().copied())?;
+        let object = self.check_resolved(resolve_function("json_build_object", arguments))?;
+        let mut object = self.binder.assign_collations(object, location)?;
+        self.binder.settings.bind_expression(&mut object).map_err(attach_location(location))?;
+        Ok(object)
     }
 
     /// Binds `operand IS NULL`, or `IS NOT NULL` unless `is_null`. For a row, both test all its fields.
@@ -159,7 +174,7 @@ impl ExpressionBinder<'_, '_> {
         let relation = self.scope.resolve_named_relation(&qualifier, self.binder.schema)?;
         let (columns, marker) = match &relation.source {
             RowSource::Join => {
-                bail!(location, "the whole row of a join is not supported; select from it in a subquery")
+                bail!(location, "the whole row of a join or a function is not supported; select from it in a subquery")
             }
             RowSource::Table { fields, key } => (fields, Some(*key)),
             RowSource::Query { location, marker } => {

@@ -11,6 +11,9 @@ impl Item {
     pub fn list_definitions(&self) -> Vec<(Variable, VariableSet)> {
         match self {
             Self::Map(column, expression) => vec![(*column, expression.list_variables())],
+            Self::Unnest(unnest) => {
+                unnest.list_outputs().into_iter().map(|output| (output, self.list_free_variables())).collect()
+            }
             Self::Reduce(reduce) => (reduce.aggregates.iter())
                 .map(|it| (it.output, it.list_scalars().flat_map(Scalar::list_variables).collect()))
                 .collect(),

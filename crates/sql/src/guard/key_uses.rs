@@ -115,7 +115,7 @@ impl<'a> KeyAnalysis<'a> {
                     (base, step) => base.compute_union(step),
                 }
             }
-            Item::PreviousRows(_) => Restriction::Optional,
+            Item::PreviousRows(_) | Item::Unnest(_) => Restriction::Optional,
         }
     }
 

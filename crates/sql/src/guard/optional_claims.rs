@@ -81,6 +81,15 @@ impl ClaimAnalysis {
                 let effect = self.analyze_scalar(expression);
                 self.raise_effects([*column], effect);
             }
+            Item::Unnest(unnest) => {
+                for effect in
+                    unnest.list_arrays().into_iter().map(|array| self.analyze_scalar(array)).collect::<Vec<_>>()
+                {
+                    let only_loses_rows = effect == Effect::Null && unnest.columns.len() == 1;
+                    loses_rows |= effect != Effect::Unchanged;
+                    self.can_widen_access |= effect != Effect::Unchanged && !only_loses_rows;
+                }
+            }
             Item::Left { .. } if loses_rows => self.raise_effects(item.list_outputs(), Effect::Null),
             Item::Reduce(Reduce { aggregates, .. }) => {
                 for aggregate in aggregates {

@@ -74,7 +74,7 @@ impl RowFacts {
     fn analyze_node(&mut self, node: &Node) -> bool {
         match &node.operator {
             Operator::SingleRow | Operator::TimeWindow { .. } => true,
-            Operator::Elements { .. } | Operator::PreviousRows { .. } => false,
+            Operator::Elements { .. } | Operator::Unnest(_) | Operator::PreviousRows { .. } => false,
             Operator::Scan(scan) => {
                 for (index, column) in &scan.columns {
                     if scan.key.iter().any(|(key_index, value)| key_index == index && self.is_true(value)) {

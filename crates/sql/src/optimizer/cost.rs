@@ -39,7 +39,7 @@ impl Lowering<'_> {
                 }
             }
             // A join predicate cannot enter a window, so a window that came later would be compared with every row.
-            Item::TopK(_) => 1.0 + FILTER_SELECTIVITY,
+            Item::TopK(_) | Item::Unnest(_) => 1.0 + FILTER_SELECTIVITY,
             Item::UnionAll { branches, outputs: union_outputs } => {
                 let predicates = filter_pushable(&outputs);
                 let estimate_branch = |(branch, columns): &(Block, Vec<_>)| {

@@ -120,6 +120,7 @@ impl<'a> Lowering<'a> {
             Item::Reduce(reduce) => {
                 build_join(JoinKind::Inner, left, self.lower_reduce(reduce, &outputs, &mut predicates))
             }
+            Item::Unnest(unnest) => build_join(JoinKind::Inner, left, build_node(Operator::Unnest(unnest), false)),
             Item::TopK(top_k) => build_join(JoinKind::Inner, left, self.lower_top_k(top_k)),
             Item::UnionAll { branches, outputs: union_outputs } => {
                 let pushed: Vec<_> = predicates.extract_if(.., |p| is_pushable(p, &outputs, &outputs)).collect();

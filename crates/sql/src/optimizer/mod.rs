@@ -12,7 +12,6 @@
 //!
 //! An error is a value (see [`crate::plan`]), so a pass may move an expression that can fail like any other.
 
-mod block_copy;
 mod conditions;
 mod cost;
 mod first_rows;

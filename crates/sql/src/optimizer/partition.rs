@@ -193,6 +193,7 @@ impl<'a> Analysis<'a> {
             Operator::Scan(scan) => Vec::from_iter(self.visit_scan(scan, existing_rows)),
             Operator::SingleRow
             | Operator::Elements { .. }
+            | Operator::Unnest(_)
             | Operator::PreviousRows { .. }
             | Operator::TimeWindow { .. } => Vec::new(),
             Operator::Map { input, columns } => {

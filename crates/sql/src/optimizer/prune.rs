@@ -17,6 +17,7 @@ pub(super) fn prune_node(mut node: Node, required: &VariableSet) -> Node {
         Operator::Scan(scan) => scan.columns.retain(|(_, variable)| required_below.contains(variable)),
         Operator::SingleRow
         | Operator::Elements { .. }
+        | Operator::Unnest(_)
         | Operator::PreviousRows { .. }
         | Operator::TimeWindow { .. } => {}
         Operator::Recursion(recursion) => prune_recursion(recursion, required),
@@ -91,6 +92,7 @@ fn list_references(operator: &Operator) -> VariableSet {
         Operator::Scan(scan) => (scan.key.iter().map(|(_, value)| value).chain(&scan.filter).collect(), Vec::new()),
         Operator::TimeWindow { bounds } => (Vec::new(), bounds.iter().flat_map(|it| it.parameters.clone()).collect()),
         Operator::CompareTime { comparison, .. } => (Vec::new(), comparison.list_references()),
+        Operator::Unnest(unnest) => (unnest.list_arrays(), Vec::new()),
         Operator::Elements { array, .. } => (vec![array], Vec::new()),
         Operator::Filter { predicate, .. } => (vec![predicate], Vec::new()),
         Operator::Map { columns, .. } => (columns.iter().map(|(_, expression)| expression).collect(), Vec::new()),
@@ -123,6 +125,7 @@ fn list_references(operator: &Operator) -> VariableSet {
 fn list_definitions(operator: &Operator) -> Vec<Variable> {
     match operator {
         Operator::Scan(scan) => scan.columns.iter().map(|(_, variable)| *variable).collect(),
+        Operator::Unnest(unnest) => unnest.list_outputs(),
         Operator::Elements { output, .. } => vec![*output],
         Operator::TimeWindow { bounds } => bounds.iter().flat_map(|bound| [bound.low, bound.high]).collect(),
         Operator::CompareTime { comparison, .. } => vec![comparison.output],

@@ -77,7 +77,7 @@ pub(super) fn is_item_unique(schema: &Schema, item: &Item, fixed: &VariableSet) 
             };
             windows.iter().any(has_one_row) || is_block_unique(schema, input, fixed)
         }
-        Item::UnionAll { .. } | Item::Recursion(_) | Item::PreviousRows(_) => false,
+        Item::UnionAll { .. } | Item::Unnest(_) | Item::Recursion(_) | Item::PreviousRows(_) => false,
     }
 }
 

@@ -5,11 +5,11 @@
 
 use livejoin_data::{DataType, Datum};
 
-use super::block_copy::copy_block;
 use super::lower::{is_key, is_pushable};
 use super::rewrite::Rewriter;
 use super::uniqueness::{compute_closure, is_block_unique};
 use super::windows::Enclosure;
+use crate::block_copy::copy_block;
 use crate::plan::{Scalar, Variable, Window};
 use crate::relation::{Block, Item, Reduce, TableReference, VariableSet};
 use crate::scalar::{self, ScalarExt};

@@ -9,11 +9,11 @@
 
 use livejoin_data::{Comparison, DataType, Function, resolve_cast, resolve_operator};
 
-use super::block_copy::{copy_block, is_repeatable};
 use super::conditions::derive_view_equalities;
 use super::limits::{Window as Page, build_row_count};
 use super::lower::is_key_condition;
 use super::rewrite::Rewriter;
+use crate::block_copy::{copy_block, is_repeatable};
 use crate::plan::{Aggregate, RankLimit, Ranking, Scalar, Variable, Window, WindowCall, WindowFunction};
 use crate::relation::{Block, Item, Reduce, TopK, VariableSet};
 use crate::scalar::{self, ScalarExt};

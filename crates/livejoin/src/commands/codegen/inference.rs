@@ -65,6 +65,10 @@ impl QueryFacts {
                 }
                 self.visit_expressions(scan.key.iter().map(|key| &key.1).chain(&scan.filter));
             }
+            Operator::Unnest(unnest) => {
+                self.visit_expressions(unnest.list_arrays());
+                self.values[unnest.ordinal.get_index()].is_not_null = true;
+            }
             Operator::Elements { array, output } => {
                 self.visit_expression(array);
                 self.values[output.get_index()].is_not_null = true;

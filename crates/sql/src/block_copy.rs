@@ -7,7 +7,7 @@ use crate::relation::{Block, Item, Reduce, Variables};
 
 /// The new variable for each one that the original defines.
 #[derive(Default)]
-pub(super) struct Renaming(BTreeMap<Variable, Variable>);
+pub(crate) struct Renaming(BTreeMap<Variable, Variable>);
 
 impl Renaming {
     /// A free variable of the block keeps its number.
@@ -34,6 +34,13 @@ impl Renaming {
                 Item::Map(variable, value) => {
                     rename_variable(variable);
                     rename_scalar(value);
+                }
+                Item::Unnest(unnest) => {
+                    rename_variable(&mut unnest.ordinal);
+                    for (output, array) in &mut unnest.columns {
+                        rename_variable(output);
+                        rename_scalar(array);
+                    }
                 }
                 Item::Left { gate, .. } => gate.iter_mut().for_each(rename_scalar),
                 Item::Reduce(reduce) => {
@@ -62,7 +69,7 @@ impl Renaming {
 
 /// Returns whether a copy of `block` is certain to have the same rows. A limit or a window function need not break
 /// ties in the same way in both. Excluding windows and recursions also keeps nested copies from doubling the plan.
-pub(super) fn is_repeatable(block: &Block) -> bool {
+pub(crate) fn is_repeatable(block: &Block) -> bool {
     block.items.iter().all(|item| match item {
         Item::Reduce(reduce) if let Some(input) = match_row_test(reduce) => is_repeatable(input),
         Item::TopK(_) | Item::Windows { .. } | Item::Recursion(_) | Item::PreviousRows(_) => false,
@@ -80,7 +87,7 @@ fn match_row_test(reduce: &Reduce) -> Option<&Block> {
 }
 
 /// `block` must be repeatable.
-pub(super) fn copy_block(block: &Block, variables: &mut Variables) -> (Block, Renaming) {
+pub(crate) fn copy_block(block: &Block, variables: &mut Variables) -> (Block, Renaming) {
     let mut renaming = Renaming::default();
     renaming.add_definitions(block, variables);
     let mut copy = block.clone();
