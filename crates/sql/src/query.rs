@@ -59,6 +59,8 @@ pub struct Query {
     pub plan: Plan,
     /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
+    /// See `BoundStatement::unqualified_table_locations`.
+    pub(crate) unqualified_table_locations: BTreeSet<sqlparser::tokenizer::Location>,
     partition_count: u32,
     cluster_version: ProtocolVersion,
     settings: Arc<SessionSettings>,
@@ -110,7 +112,7 @@ impl Query {
         text.defaults.iter().try_for_each(|declaration| check_optional_claim(&statement, declaration))?;
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
-        let BoundStatement { variables, block, columns, order, clock, .. } = statement;
+        let BoundStatement { variables, block, columns, order, clock, unqualified_table_locations, .. } = statement;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
         let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
         clock.check_plan(&plan)?;
@@ -135,6 +137,7 @@ impl Query {
             guard_array_indexes: Vec::new(),
             plan,
             partition_value,
+            unqualified_table_locations,
             partition_count: schema.partition_count,
             cluster_version: schema.cluster_version,
             settings: schema.settings.clone(),

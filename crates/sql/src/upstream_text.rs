@@ -6,7 +6,7 @@ use sqlparser::tokenizer::Token;
 use crate::application::Application;
 use crate::query::Query;
 use crate::query_file::split_queries;
-use crate::tokens::{get_string_value, quote_identifier};
+use crate::tokens::{fold_identifier, get_string_value, quote_identifier};
 
 /// The keywords that an operand can follow.
 #[rustfmt::skip]
@@ -17,6 +17,7 @@ const OPERAND_KEYWORDS: &[&str] = &[
 
 impl Application {
     /// Returns the statement of each query of `list_queries`, with a NULL of its type in place of each parameter.
+    /// Table names are qualified, since another table can shadow the deployed one on the search path.
     ///
     /// An untyped NULL replaces each literal that could be an array, a row or a range. It selects the same overloads, and
     /// keeps PostgreSQL from running the `CHECK` of a domain, which any role can define, on the literal's elements.
@@ -28,6 +29,11 @@ impl Application {
                 if is_container_literal(&token.token) && index > 0 && !may_end_type_name(&text.tokens[index - 1].token)
                 {
                     return "NULL".to_owned();
+                }
+                if query.unqualified_table_locations.contains(&token.span.start)
+                    && let Some(name) = format_table_name(&token.token, self.get_schema())
+                {
+                    return name;
                 }
                 format_token(&token.token, query, self.get_schema())
             });
@@ -47,6 +53,12 @@ fn may_end_type_name(token: &Token) -> bool {
         Token::Word(word) => !OPERAND_KEYWORDS.iter().any(|keyword| word.value.eq_ignore_ascii_case(keyword)),
         token => *token == Token::RParen,
     }
+}
+
+fn format_table_name(token: &Token, schema: &Schema) -> Option<String> {
+    let Token::Word(word) = token else { return None };
+    let table = schema.names.as_ref()?.find_table(&[fold_identifier(&word.value, word.quote_style).to_string()])?;
+    Some(format!("{}.{}", quote_identifier(table.schema.as_ref()?), quote_identifier(&table.name)))
 }
 
 fn format_token(token: &Token, query: &Query, schema: &Schema) -> String {

@@ -145,3 +145,16 @@ fn keep_the_queries_of_other_tables_live_after_a_new_overload() {
     script.check_followed(&format!("{OVERLOAD_SQL}; INSERT INTO notes VALUES (1, 1)"));
     script.check_results();
 }
+
+#[test]
+fn test_for_overloads_with_the_deployed_table_of_a_shadowed_name() {
+    let query_sql = "WITH notes AS (SELECT name FROM items GROUP BY id) SELECT lower(name) FROM notes";
+    for columns in ["", "id bigint PRIMARY KEY, name text"] {
+        let script = Script::start(OVERLOAD_SCHEMA_SQL, query_sql, &["--primary-arg=--migration-timeout=0s"]);
+        script.recorder.expect_refusal();
+        script.database.execute(&format!(
+            "{OVERLOAD_SQL}; CREATE SCHEMA postgres CREATE TABLE items ({columns}); INSERT INTO public.items VALUES (1, 1)"
+        ));
+        wait_for_refusal_without_rows(&script);
+    }
+}

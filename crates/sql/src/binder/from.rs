@@ -210,6 +210,9 @@ impl Binder<'_> {
             bail!(location, "table \"{name}\" does not exist{suggestion}");
         };
         self.count_relation(location)?;
+        if let [part] = &object_name.0[..] {
+            self.unqualified_table_locations.extend(part.as_ident().map(|ident| ident.span.start));
+        }
         let relation_name = alias.or(list_name_parts(object_name).last()).map(get_name).unwrap_or(name);
         let mut reference = TableReference { table: table.id, alias: relation_name.clone(), columns: Vec::new() };
         let mut columns = Vec::new();

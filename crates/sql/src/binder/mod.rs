@@ -71,6 +71,8 @@ pub(crate) struct BoundStatement {
     pub field_names: Vec<String>,
     /// The partitioned tables after `ONLY`, of which the statement reads no row.
     pub empty_table_names: Vec<String>,
+    /// The start of each table name that has no schema.
+    pub unqualified_table_locations: BTreeSet<Location>,
     /// The number of operands that are rounded like the elements of an array of a domain.
     pub rounded_comparison_count: usize,
 }
@@ -148,6 +150,7 @@ fn bind_syntax_tree(
         clock: binder.clock,
         field_names: binder.whole_rows.field_names,
         empty_table_names: binder.empty_table_names,
+        unqualified_table_locations: binder.unqualified_table_locations,
         rounded_comparison_count: binder.rounded_comparison_count,
     })
 }
@@ -250,6 +253,7 @@ struct Binder<'a> {
     domain_arrays: domain_arrays::DomainArrays,
     rounded_comparison_count: usize,
     empty_table_names: Vec<String>,
+    unqualified_table_locations: BTreeSet<Location>,
     table_references: Vec<TableReference>,
     /// Columns that take part in name resolution, but that no item defines.
     unsupported_columns: BTreeMap<Variable, &'a UnsupportedObject>,
@@ -281,6 +285,7 @@ impl<'a> Binder<'a> {
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             empty_table_names: Vec::new(),
+            unqualified_table_locations: BTreeSet::new(),
             domain_arrays: domain_arrays::DomainArrays::default(),
             rounded_comparison_count: 0,
             table_references: Vec::new(),
