@@ -35,10 +35,6 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
-/// A poll runs one further step for each this many bytes of new changes, so an overload waits in the log. Otherwise reading
-/// outruns the plans, which then cost more per record, and lose their views once they have left the history.
-const CHANGE_BYTES_PER_STEP: usize = 16 << 10;
-const FURTHER_STEP_COUNT_MAX: usize = 32;
 /// The standby views that end per sample of `UpdateLag`.
 const DROPPED_STANDBY_COUNT_MAX: usize = 1024;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -77,8 +73,6 @@ pub struct Engine {
     loaded_partitions: LoadedPartitions,
     verification: Verification,
     update_lag: UpdateLag,
-    /// The parts that have arrived since the last poll.
-    new_change_bytes: usize,
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
@@ -102,7 +96,6 @@ impl Engine {
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
             update_lag: UpdateLag::default(),
-            new_change_bytes: 0,
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
@@ -239,7 +232,6 @@ impl Engine {
                     if let InputId::Stream(stream) = input {
                         self.fetches.handle_change(stream.partition, version);
                     }
-                    self.new_change_bytes += parts.iter().map(Bytes::len).sum::<usize>();
                     replica.apply_changes(&mut self.reader, input, VersionRange { previous, version }, &parts, now);
                 }
                 (ReaderEvent::Rewound { input, previous, version }, Some(replica)) => {
@@ -407,12 +399,8 @@ impl Engine {
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let mut has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
-        for _ in 0..FURTHER_STEP_COUNT_MAX.min(std::mem::take(&mut self.new_change_bytes) / CHANGE_BYTES_PER_STEP) {
-            has_plan_work = has_plan_work && replica.step(reader, gateways, STEP_ROW_COUNT);
-        }
-        self.fetches.are_updates_behind =
-            self.update_lag.get_level() != LoadLevel::Current || replica.dataflow.has_woken_instances();
+        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
+        self.fetches.are_updates_behind = self.update_lag.get_level() != LoadLevel::Current;
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -433,8 +421,6 @@ impl Engine {
             replica.postpone_background_work(now);
         }
         replica.update_takeover(self.fetches.has_takeover_backlog(), now);
-        replica.dataflow.is_overloaded =
-            self.fetches.has_takeover_backlog() || self.update_lag.get_level() != LoadLevel::Current;
         let reload_deadline = replica.reload_stale_inputs(reader, gateways, self.memory.pressure, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
         [step_deadline, reload_deadline, input_deadline].into_iter().flatten().min()

@@ -163,6 +163,7 @@ impl Replica {
 
     /// `has_backlog` tells whether many resumes of the takeover have yet to start.
     pub fn update_takeover(&mut self, has_backlog: bool, now: Instant) {
+        self.dataflow.has_takeover_backlog = has_backlog;
         if has_backlog {
             self.takeover_end = Some(now + TAKEOVER_DURATION);
         } else if self.takeover_end.take_if(|end| *end <= now).is_some() {

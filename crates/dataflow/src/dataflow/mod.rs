@@ -83,8 +83,8 @@ pub struct Dataflow {
     scheduler: Scheduler,
     /// The partitions whose views are being taken over from another engine. Their instances take turns like one tenant.
     pub takeover_partitions: FxHashSet<PartitionId>,
-    /// While this is set, no live view ends for a change of its lane. An overload makes every lane look expensive, and fetches add to it.
-    pub is_overloaded: bool,
+    /// While this is set, no live view ends for a change of its lane. The takeover delays every lane, and each new fetch.
+    pub has_takeover_backlog: bool,
     evictor: Evictor,
     paused_instance: Option<Slot>,
     /// The large circuits of removed instances, which later steps free.
@@ -106,7 +106,7 @@ impl Dataflow {
             views: Slab::new(),
             scheduler: Scheduler::default(),
             takeover_partitions: FxHashSet::default(),
-            is_overloaded: false,
+            has_takeover_backlog: false,
             evictor: Evictor::default(),
             paused_instance: None,
             discarded_circuits: Vec::new(),

@@ -58,11 +58,6 @@ impl Dataflow {
             || !self.discarded_circuits.is_empty()
     }
 
-    /// Returns whether a step would run a woken instance, which is mostly a short update of live views.
-    pub fn has_woken_instances(&self) -> bool {
-        self.scheduler.iter_ready().any(|instance| self.paused_instance != Some(instance))
-    }
-
     /// Returns the tenants that have used more than their first turns, and still have work.
     pub fn list_busy_tenants(&self) -> BTreeSet<Tenant> {
         let instances = self.scheduler.iter_active().map(|instance| &self.instances[instance as usize]);
@@ -214,7 +209,7 @@ impl Dataflow {
             return true;
         };
         let ends_live_views = work.of_live_views >= work_min;
-        if ends_live_views && self.is_overloaded {
+        if ends_live_views && self.has_takeover_backlog {
             return true;
         }
         self.move_tenant(slot, &tenant, ends_live_views, sink);

@@ -293,7 +293,7 @@ fn end_no_live_view_for_a_change_of_its_lane_during_a_takeover() {
     tenants.open_view("small", SMALL_PROJECT, 0);
     (0..100).for_each(|term| _ = tenants.open_view("large", BUSY_PROJECT, term));
     tenants.run_until(|_| false);
-    tenants.dataflow.is_overloaded = true;
+    tenants.dataflow.has_takeover_backlog = true;
     (100_000..100_500).for_each(|id| tenants.put_issues(BUSY_PROJECT, id..id + 1));
     tenants.run_until(|_| false);
     assert_eq!(tenants.invalidated_views, []);

@@ -45,14 +45,12 @@ const ATTEMPT_COUNT_MAX: usize = 32;
 
 /// The fetches in progress: enough to keep the disk busy.
 const SLOT_COUNT: usize = 128;
-/// Replaces the above while updates are behind. It is not 0, since a connection may wait for one resume with all its views.
-const BEHIND_SLOT_COUNT: usize = SLOT_COUNT / 4;
 /// Standbys leave the other slots free for the fetches that arrive next.
 const STANDBY_SLOT_COUNT: usize = SLOT_COUNT / 2;
 
 #[derive(Default)]
 pub(crate) struct Fetches {
-    /// While this is set, a poll starts the fetches of one turn, and no standby.
+    /// While this is set, no standby starts.
     pub are_updates_behind: bool,
     table: FetchTable,
     confirmation: HeadConfirmation,
@@ -273,18 +271,16 @@ impl Fetches {
     /// Returns how many fetches may be in progress when the next one starts, or `None` if none may start.
     fn get_slot_count(&self) -> Option<usize> {
         let queue = self.table.get_queue();
-        match (queue.get_new_count() > 0, self.are_updates_behind) {
-            (true, false) => Some(SLOT_COUNT),
-            (true, true) => Some(BEHIND_SLOT_COUNT),
-            (false, false) => queue.has_new_standbys().then_some(STANDBY_SLOT_COUNT),
-            (false, true) => None,
+        if queue.get_new_count() > 0 {
+            return Some(SLOT_COUNT);
         }
+        (queue.has_new_standbys() && !self.are_updates_behind).then_some(STANDBY_SLOT_COUNT)
     }
 
     fn start_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
         let Some(slot_count) = self.get_slot_count() else { return 0 };
         let free_slot_count = self.table.count_free_slots(slot_count, context.environment.get_time());
-        let start_count_max = free_slot_count.min(if self.are_updates_behind { 1 } else { ATTEMPT_COUNT_MAX });
+        let start_count_max = free_slot_count.min(ATTEMPT_COUNT_MAX);
         let mut start_count = 0;
         while start_count < start_count_max && self.get_slot_count() == Some(slot_count) {
             for id in self.table.run_queued_fetches(FetchQueue::pop_new_fetches) {
