@@ -65,6 +65,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Membership and placement](membership.md)
 - [Restarting an engine from its disk](engine-restart.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
+- [Admission and the memory pool](admission.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
 
