@@ -13,4 +13,5 @@ Epochs with a single attestation still accumulated lag.
 
 **Fix.** [Age is now measured by round trips](round-trip-age.md), which need no calibration.
 
-**Test.** `report_no_staleness_across_consecutive_failovers` in `crates/simulation`.
+**Test.** `report_no_staleness_across_consecutive_failovers` in `crates/simulation`. It checks that each of its 60 failovers happens, and it fails
+with a planted defect that adds the gap between two epochs to the lag. It was not run on the deleted code.

@@ -250,9 +250,11 @@ fn keep_reporting_a_constant_delay_on_the_links_of_the_engines() {
 #[test]
 fn report_no_staleness_across_consecutive_failovers() {
     let mut simulation = start_simulation(false);
-    for _ in 0..20 {
+    for failover_index in 0..60 {
+        let previous_primaries = list_active_primaries(&mut simulation);
         simulation.writers.send_control_request(&mut simulation.cluster, || Request::StepDown);
         simulation.run_for(Duration::from_millis(400));
+        assert_ne!(list_active_primaries(&mut simulation), previous_primaries, "failover {failover_index}");
     }
     assert!(simulation.tabs.iter().all(|tab| tab.statistics.stale_count == 0));
 }
