@@ -35,11 +35,11 @@ PostgreSQL rows for commits/s, the three ratios, failover and catalog checks.
 
 ## Unfinished
 
-These patches in `experiments/unfinished` are not merged. None has passed CI, an independent test or an alternating benchmark. Each names its base commit; apply it with `git am -3`.
+These patches in `experiments/` are not merged. None has passed CI, an independent test or an alternating benchmark. Each names its base commit; apply it with `git am -3`.
 
 | Patch | Content |
 | --- | --- |
-| `standby-views.patch` | Gateways keep a standby of every view, and move views by promotion. One local run had 0.44 s for a frozen engine |
+| `standby-views.patch` | Gateways keep a standby of every view, and move views by promotion. One run at scale 0.02 had 0.44 s for a frozen engine. C5 still fails |
 | `resume-histories.patch` | Resumes read the store with an `as_of` |
 | `tab-routing.patch` | Gateways route tabs, and move them before they stop |
 | `source-lookups.patch` | Two changes of the source's index lookups, and its profile |
