@@ -29,7 +29,7 @@ This deletes the probe of names, the horizon and the bounds of the counts, and [
 
 **Test.** `keep_the_schema_of_a_table_name_until_the_next_deploy`, through a migration, a restart and a reload.
 
-**Cost.** A table that is meant to shadow another needs a deploy. Until then, `check`, which `up` also runs, and the test for overloads analyze the query against the shadowing table.
+**Cost.** A table that is meant to shadow another needs a deploy. Until then, `check`, which `up` also runs, analyzes the query against the shadowing table. The test for overloads did so too, and could miss a refusal; it now qualifies each table with its deployed schema.
 
 ## Tests by an independent model
 

@@ -2,7 +2,7 @@
 
 Figures are from one idle 32-core machine. "Released" is `0a24ba4`. [The cost of exactness](cost-of-exactness.md) has every run.
 No speed work has been merged since the release, and no gain is claimed. No commit after `c2df117` has been timed at the peak.
-Two of them add work to a hot path: the allocator's count of live bytes, and the ring buffer of events.
+Two add work to a hot path: the allocator's count of live bytes, and the ring buffer of events.
 
 ## Measured
 
@@ -18,7 +18,7 @@ Two of them add work to a hot path: the allocator's count of live bytes, and the
 | `cross_zone_bytes_per_s` | Report it | | 46.8 MB/s at a quarter of the peak | 2 | `c2df117` |
 | Every node is replaced, from a commit's arrival | 2 s | 3.9 s for a restart | At least 705 ms: the same build, and load for only 35 of its 70 s | 3 | `c2df117` |
 | The benchmark on PostgreSQL | Passes at scale 0.3 | | **Fails** its rate check at 17,541 commits/s: `COMMIT` took 8 s at p99, cause unknown. No wrong result | 4 | `c2df117` |
-| All engines restart, and all tabs reconnect | 12 s | 23 s | 27 and 28 s at scale 0.15, with a development build on a shared machine | [Admission](admission.md) | `d7b50c6` |
+| All engines restart, and all tabs reconnect | 12 s | 23 s | 27 and 28 s, with a development build on a shared machine | That fault at `--scale 0.15` | `d7b50c6` |
 | `standby_view_share` | 0.99 | | 0: gateways open no standbys | | |
 
 Command 1 has medians and ranges of three alternating pairs. The others ran once.
@@ -35,14 +35,17 @@ PostgreSQL rows for commits/s, the three ratios, failover and catalog checks.
 
 ## Unfinished
 
-These patches in `experiments/` are not merged. None has passed CI, an independent test or an alternating benchmark. Each names its base commit; apply it with `git am -3`.
+These local branches are not merged. None has passed CI, an independent test or an alternating benchmark.
 
-| Patch | Content |
+| Branch | Content |
 | --- | --- |
-| `standby-views.patch` | Gateways keep a standby of every view, and move views by promotion. One run at scale 0.02 had 0.44 s for a frozen engine. C5 still fails |
-| `resume-histories.patch` | Resumes read the store with an `as_of` |
-| `tab-routing.patch` | Gateways route tabs, and move them before they stop |
-| `source-lookups.patch` | Two changes of the source's index lookups, and its profile |
+| `unverified` | The overload fix below, `FULL JOIN`, set functions, regular expressions, the order of admission, the memory pool's docs and journal entry, and profiles of an engine |
+| `w-standby` | Gateways keep standbys. One run at scale 0.02 had 443 ms for a frozen engine. C5 still fails |
+| `w-resume` | Resumes read the store with an `as_of` |
+| `w-tabs` | Tabs move before their gateway stops |
+| `w-pipeline`, `w-copy` | Two changes of the source's lookups; an uncompiled draft for synchronized slots |
+
+CI fails twice on `unverified` (`070a1d0`): the committed browser bundle is outdated, and the Firefox test of a killed gateway reports a connection error, whose cause is unknown.
 
 ### Exact
 
@@ -58,14 +61,15 @@ Every listed row is fixed. The outside checks ran on the code of `ce105f8`, with
 
 What remains:
 
-- [X11](X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too. The proof of [N170](N170-unreported-rollback.md)'s mutation ids has had no independent test.
-- Nor have D1, D9, E4, E5, E8, `with :ids`, optional claims, mixed clusters, zones, the benchmark's new options, `--allow-plaintext` and the secret files.
+- **A wrong answer is open:** the source tests overloads against a table that shadows the deployed one, and can miss a refusal. The fix is `e484123`, on `unverified`.
+- [X11](X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too.
+- No independent test has covered [N170](N170-unreported-rollback.md)'s mutation ids, D1, D9, E4, E5, E8, `with :ids`, optional claims, mixed clusters, zones, the benchmark's options, `--allow-plaintext` or secret files.
 - Narrow limits that only the journal or the reference states: an overload that is dropped between two catalog checks; rows that the unreleased `93fa5af`
   stored wrongly; an error of an aggregate over all tenants, which can quote any argument; non-ASCII mutation ids in a database that is not UTF-8.
 - The lead of a replaced record below [A16](A16-restored-disks.md)'s gap has an argument and a line in the fault model, but no test.
-- `test_for_overloads_with_the_deployed_table_of_a_shadowed_name` has no recorded failure without its fix.
-- A review found the tests of N920 and K1 weaker than their expected failures: they now assert the documented limits, 300 ms instead of 800 ms each way, and 51 s instead of 9 s.
-  Neither bug is fixed, and [N920](N920-round-trip-of-the-primary-counts-as-lag.md) starts at about 0.4 s of one-way delay instead of 0.7 s.
+- N801's test passes without its fix; `unverified` has a stricter one. N322's and N802's were seen to fail only with planted defects.
+- The tests of N920 and K1 are weaker than their expected failures: 300 ms instead of 800 ms each way, and 51 s instead of 9 s. Neither bug is fixed, and
+  [N920](N920-round-trip-of-the-primary-counts-as-lag.md) starts at about 0.4 s of one-way delay instead of 0.7 s.
 - Not measured: mutation ids at the peak's rate, probes with 128 engines and gateways, and every commit after `c2df117`.
 
 The outside scripts need these changes, because interfaces have changed:
@@ -86,16 +90,16 @@ An independent review found two small losses of coverage in the adapted history:
 ### Failover
 
 Step 1 is done, except that the encoder, the send windows and the evaluations keep their own queues, and each role its own lag detection.
-[Explicit states](explicit-states.md) has notes for the other steps.
+[Explicit states](explicit-states.md) has notes for the other steps. Their merged parts have no independent test, and their journal entries are on the branches.
 
-- Step 2: engines can keep and promote standbys, but no gateway asks for one without the patch. The comparison of variants and the 20,000 seeds are missing.
-- Step 3: [the memory pool and the order of admission](admission.md) exist, without an independent test. A surge recovers no faster, and nothing holds a reservation yet.
-- Step 4: engines fill a ring buffer of events, which resumes use only with the patch. The link for large bodies is not started.
-- Step 5: only `--zone` and the placement of engines are merged.
+- Step 2: engines can keep and promote standbys, but no gateway asks for one. The second variant, the planted bugs and the 20,000 seeds are missing.
+- Step 3: only the memory pool exists. Nothing holds a reservation, and `MemoryPressure` remains. `docs/limits.md`, `docs/engine-restarts.md` and the README still describe the former sampling or its thresholds.
+- Step 4: engines fill a ring buffer of events. No resume reads it, although its comment says so. The link for large bodies is not started.
+- Step 5: only `--zone` and the placement of engines exist.
 
 ### Upgrade
 
-Steps 1 and 3 are done, with these gaps. Part of step 2 is in a patch. Steps 4 and 5 are not started.
+Steps 1 and 3 are done, with these gaps. Steps 2, 4 and 5 are not started.
 
 - Row keys follow the plan, which the cluster version pins. So N562 is open, and an added parameter changes the keys. Fingerprints have 64 bits.
 - The golden files omit Raft's messages and the writers' system rows. The release must set `RELEASED_VERSION` in `crates/test-goldens`.
@@ -107,16 +111,8 @@ Steps 1 and 3 are done, with these gaps. Part of step 2 is in a patch. Steps 4 a
 ### PostgreSQL
 
 Step 1 exists, but `--upstream postgres` refuses the faults `rewind` and `failover`, `--hot-view-tabs` and `--cluster`, and the baseline on large tables is not recorded.
-Steps 2 to 6 are not started, except that D5 is fixed.
+Steps 2 to 6 are not started, except that D5 is fixed. CI does not cover PostgreSQL 18.
 
-### Speed
+### Speed, Queries, Apps and Release
 
-Only [the engine's profiles](engine-profile.md) are recorded.
-
-### Queries
-
-[Part of step 3](ordinary-sql.md) is done, and not timed. It lacks views, SQL functions, `bytea` in `schema.sql`, and tables without a primary key. Steps 1, 2, 4 and 5 are not started.
-
-### Apps and Release
-
-Not started.
+Nothing is merged. `unverified` has part of step 3 of Queries.

@@ -52,10 +52,10 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
     return () => browser.close();
   });
 
-  async function openPage(owner: string): Promise<Page> {
+  async function openPage(owner: string, expectedError?: RegExp): Promise<Page> {
     const page = await browser.newPage();
     const pageErrors: unknown[] = [];
-    page.on("pageerror", (error) => pageErrors.push(error));
+    page.on("pageerror", (error) => expectedError?.test(String(error)) || pageErrors.push(error));
     onTestFinished(async () => {
       await page.close();
       expect(pageErrors).toEqual([]);
@@ -163,7 +163,8 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
     const owner = `${name} faults`;
     const ids = [nextCardId++, nextCardId++];
     const keptVersion = await commitOperations([buildInsert({ id: ids[0], owner })]);
-    const page = await openPage(owner);
+    // Firefox reports a refused WebSocket connection like an uncaught exception, and no script can prevent that.
+    const page = await openPage(owner, /^Error: Firefox can’t establish a connection to the server at ws:/);
     await expect.poll(() => readIds(page)).toEqual(ids.slice(0, 1));
     await page.evaluate(() => {
       client.addResetListener(({ reason }) => statuses.push(reason));
