@@ -45,13 +45,18 @@ pub(crate) struct Inputs {
     staged_changes: ChangeBatch,
 }
 
+/// Returns the columns and indexes that `programs` need of each input.
+pub(crate) fn merge_layouts<'a>(programs: impl Iterator<Item = &'a Program>) -> FxHashMap<InputKind, Arc<Layout>> {
+    let mut layouts = FxHashMap::<InputKind, Layout>::default();
+    for input in programs.flat_map(|program| &program.inputs) {
+        layouts.entry(input.kind).or_default().merge(&input.layout);
+    }
+    layouts.into_iter().map(|(kind, layout)| (kind, Arc::new(layout))).collect()
+}
+
 impl Inputs {
     pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>, resources: &Resources) {
-        let mut layouts = FxHashMap::<InputKind, Layout>::default();
-        for input in programs.flat_map(|program| &program.inputs) {
-            layouts.entry(input.kind).or_default().merge(&input.layout);
-        }
-        self.layouts = layouts.into_iter().map(|(kind, layout)| (kind, Arc::new(layout))).collect();
+        self.layouts = merge_layouts(programs);
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
         let stored_inputs = self.iter_loaded_layouts(resources).filter(|it| it.is_stored);
         let narrowed_layouts = stored_inputs.filter_map(|LoadedLayout { input, layout, .. }| {
@@ -169,8 +174,13 @@ impl Inputs {
 
     pub fn cancel_replacement(&mut self, input: InputId, resources: &mut Resources) {
         if let Some(arrangement) = self.replacements.remove(&input) {
-            self.discarded_rows.push(resources.arrangements.remove(arrangement).into_rows());
+            self.discard_arrangement(arrangement, resources);
         }
+    }
+
+    /// Removes an arrangement that belongs to no input. Later steps free its rows.
+    pub fn discard_arrangement(&mut self, arrangement: usize, resources: &mut Resources) {
+        self.discarded_rows.push(resources.arrangements.remove(arrangement).into_rows());
     }
 
     pub fn apply_replacement(&mut self, input: InputId) {

@@ -45,7 +45,7 @@ mod tests;
 mod tuple;
 mod view;
 
-pub use dataflow::{Dataflow, PendingPlan, Statistics};
+pub use dataflow::{Dataflow, PastPlans, PastView, PendingPlan, Statistics};
 pub use delta::{Delta, RowKey};
 pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;

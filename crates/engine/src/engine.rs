@@ -14,7 +14,7 @@ use livejoin_protocol::writer::get_restart_number;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
 use livejoin_sql::{Application, DecodeError};
-use livejoin_store::Store;
+use livejoin_store::{HistoryPart, Store};
 
 use crate::availability::AvailabilityReporter;
 use crate::backlog::VersionRange;
@@ -250,14 +250,17 @@ impl Engine {
                 {
                     replica.finish_replacement_load(&mut self.reader, input, outcome);
                 }
-                (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
-                    replica.past_results.handle_rows(&mut self.reader, replica.bases.as_ref(), snapshot, input, &rows);
+                (ReaderEvent::SnapshotRows { snapshot, rows, .. }, Some(replica)) => {
+                    let store = replica.bases.as_mut().map(Bases::get_store_mut);
+                    replica.past_results.histories.add_part(store, snapshot, HistoryPart::Rows, rows);
                 }
-                (ReaderEvent::SnapshotChanges { snapshot, input, changes }, Some(replica)) => {
-                    replica.past_results.handle_changes(&mut self.reader, snapshot, input, changes);
+                (ReaderEvent::SnapshotChanges { snapshot, changes, .. }, Some(replica)) => {
+                    let store = replica.bases.as_mut().map(Bases::get_store_mut);
+                    replica.past_results.histories.add_part(store, snapshot, HistoryPart::Changes, changes);
                 }
-                (ReaderEvent::SnapshotEnded { snapshot, input, outcome }, Some(replica)) => {
-                    replica.past_results.handle_input_ended(snapshot, input, outcome);
+                (ReaderEvent::SnapshotEnded { snapshot, outcome, .. }, Some(replica)) => {
+                    let store = replica.bases.as_mut().map(Bases::get_store_mut);
+                    replica.past_results.histories.handle_snapshot_ended(store, snapshot, outcome);
                 }
             }
         }
@@ -407,7 +410,6 @@ impl Engine {
             replica,
             gateways,
             metrics,
-            memory_pressure: self.memory.pressure,
             memory_pool: &self.config.memory_pool,
         });
         let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
@@ -428,17 +430,8 @@ impl Engine {
 
     fn get_fetch_deadline(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let memory_pressure = self.memory.pressure;
         let memory_pool = &self.config.memory_pool;
-        self.fetches.get_deadline(&FetchContext {
-            environment,
-            reader,
-            replica,
-            gateways,
-            metrics,
-            memory_pressure,
-            memory_pool,
-        })
+        self.fetches.get_deadline(&FetchContext { environment, reader, replica, gateways, metrics, memory_pool })
     }
 
     /// Sends the batches that are due, and returns when to call again.

@@ -18,7 +18,6 @@ mod input_manager;
 mod memory;
 mod metrics;
 mod ownership;
-mod past_read;
 mod past_results;
 mod recent_events;
 mod record_parts;

@@ -41,7 +41,6 @@ impl Engine {
         self.memory.pressure = pressure;
         let Some(replica) = &mut self.replica else { return };
         replica.bases.iter_mut().for_each(|bases| bases.memory_pressure = pressure);
-        replica.past_results.memory_pressure = pressure;
         let is_due = self.memory.lane_ended_at.is_none_or(|time| time + LANE_END_INTERVAL <= now);
         let Some((tenant, views)) =
             (pressure == MemoryPressure::Exhausted && is_due).then(|| replica.dataflow.drop_largest_lane()).flatten()

@@ -49,7 +49,11 @@ impl EngineMetrics {
             ("dropped_standbys", "Standby views that ended for lack of time or memory", &self.dropped_standbys),
             ("refused_promotions", "Standby views that could not, and were fetched instead", &self.refused_promotions),
             ("log_resumes", "Resume points older than the history in memory, read from the log", &self.log_resumes),
-            ("log_reads", "Reads of the log, each for one or more of those resume points", &self.log_reads),
+            (
+                "log_reads",
+                "Reads of one input from the log, each for one or more of those resume points",
+                &self.log_reads,
+            ),
             ("loaded_inputs", "Inputs whose rows were all read from the log", &self.loaded_inputs),
             (
                 "adopted_bases",

@@ -156,8 +156,6 @@ impl Replica {
         }
         let Replacement { base, records, .. } = self.replacements.inputs.remove(&input).expect("it is listed");
         let base = base.expect("all rows have arrived");
-        // The resumes of unchanged queries read them.
-        self.bases.iter_mut().for_each(|bases| bases.get_store_mut().retire_bases(input));
         let ended_views = self.discard_input(input);
         let has_views = !ended_views.is_empty();
         self.end_views(gateways, ended_views, &EndCause::Invalidated);

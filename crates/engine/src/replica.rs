@@ -86,7 +86,11 @@ impl Replica {
         views.set_queries(&application, log_tag);
         Self {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
-            past_results: PastResults::new(log_id, config.limits, config.storage.resume_bytes_max, bases.is_some()),
+            past_results: PastResults::new(
+                config.memory_pool.clone(),
+                config.storage.resume_bytes_max,
+                bases.is_some(),
+            ),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             promotions: Promotions::default(),
             refuses_standbys: false,
@@ -108,7 +112,7 @@ impl Replica {
     }
 
     pub fn set_application(&mut self, reader: &mut LogReader, gateways: &mut Gateways, application: Arc<Application>) {
-        self.past_results.retain_replaced_application(&self.application, &application);
+        self.past_results.applications.handle_deploy(&self.application, &application);
         let ended_views = self.dataflow.set_application(application.clone());
         self.end_views(gateways, ended_views, &EndCause::QueryChanged);
         self.views.set_queries(&application, self.log_tag);
@@ -118,7 +122,6 @@ impl Replica {
         }
         self.cancel_outdated_replacements(reader, &stale_inputs);
         self.inputs.set_stale_inputs(stale_inputs);
-        self.past_results.handle_deploy();
         self.application = application;
     }
 
@@ -219,7 +222,6 @@ impl Replica {
     /// and the dataflow may have work.
     pub fn exchange_reads(&mut self, reader: &mut LogReader, now: Instant) -> bool {
         let Some(bases) = &mut self.bases else { return false };
-        self.past_results.take_read_requests().into_iter().for_each(|(base, request)| bases.read_base(&base, request));
         let events = bases.exchange_reads(&mut self.dataflow, now);
         let has_events = !events.is_empty();
         for event in events {
@@ -232,9 +234,7 @@ impl Replica {
                     }
                 }
                 BaseEvent::RowsRead(input) => self.backlog.handle_rows_read(input),
-                BaseEvent::BaseRead { base, request, result } => {
-                    self.past_results.handle_base_read(reader, &self.dataflow, &base, &request, result)
-                }
+                BaseEvent::History(event) => self.past_results.handle_store_event(&mut self.dataflow, *event),
                 BaseEvent::Failed(input) => reader.reload_input(input, InvalidationCause::Requested),
             }
         }
@@ -352,10 +352,6 @@ impl Replica {
         input: InputId,
         cause: InvalidationCause,
     ) {
-        // Resumes from below the fork read the surviving bases.
-        if let Some(bases) = self.bases.as_mut().filter(|_| cause == InvalidationCause::Rewind) {
-            bases.get_store_mut().retire_bases_once(input);
-        }
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };
         self.cancel_replacement(reader, input);

@@ -76,7 +76,7 @@ pub enum ReaderEvent {
         rows: Bytes,
     },
     /// Changes above a snapshot's version, if it asked for them. Order them with `livejoin_data::merge_changes`. A
-    /// retried load repeats changes.
+    /// retried load repeats changes. Those after held rows may precede the version, also if `SnapshotRows` follow after all.
     SnapshotChanges {
         snapshot: SnapshotId,
         input: InputId,
@@ -126,7 +126,7 @@ pub enum InvalidationCause {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SnapshotId(pub(crate) u64);
+pub struct SnapshotId(pub u64);
 
 /// A loaded input whose frontier is behind the committed one.
 #[derive(Clone, Copy, Debug)]

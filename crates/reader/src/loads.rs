@@ -17,7 +17,7 @@ use crate::inputs::InputSource;
 use crate::servers::Servers;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The changes of several streams, and those of a snapshot, are sorted in memory. Beyond this, all rows are loaded instead.
+/// The changes of several streams are sorted in memory. Beyond this, all rows are loaded instead.
 const SORTED_CHANGE_BYTES_MAX: usize = 32 << 20;
 /// Any other changes are passed on whenever they reach one part in this many of the limit for all.
 const CHANGE_BATCH_DIVISOR: usize = 64;
@@ -57,7 +57,6 @@ struct Job {
     generation: u64,
     source: InputSource,
     point: LoadPoint,
-    is_changes_only: bool,
     remaining_stream_count: usize,
     last_change_position: u64,
     /// For a load of changes only: those that have arrived, and their size.
@@ -126,7 +125,6 @@ impl Loads {
             generation,
             source,
             point,
-            is_changes_only: held.is_some(),
             remaining_stream_count: streams.len(),
             last_change_position: 0,
             changes: Vec::new(),
@@ -143,14 +141,10 @@ impl Loads {
         }));
     }
 
-    /// Replaces a load of changes, of which the consumer has seen nothing yet, by one of all rows.
+    /// Replaces a load of changes by one of all rows.
     pub fn load_all_rows(&mut self, target: LoadTarget) {
         let Job { source, point, .. } = self.jobs[&target];
         self.start_load(source, target.snapshot, point, None);
-    }
-
-    pub fn is_changes_only(&self, target: LoadTarget) -> bool {
-        self.jobs[&target].is_changes_only
     }
 
     pub fn cancel_load(&mut self, target: LoadTarget) {
@@ -268,7 +262,7 @@ impl Loads {
         job.last_change_position = positions.fold(job.last_change_position, u64::max);
         job.change_bytes += changes.len();
         job.changes.push(changes);
-        if target.snapshot.is_some() || job.source.get_streams().len() > 1 {
+        if job.source.get_streams().len() > 1 {
             if job.change_bytes > SORTED_CHANGE_BYTES_MAX || total_bytes > total_bytes_max {
                 self.load_all_rows(target);
             }

@@ -522,7 +522,7 @@ impl LogReader {
     }
 
     fn handle_changes(&mut self, target: LoadTarget, changes: Bytes) {
-        match target.snapshot.filter(|_| !self.loads.is_changes_only(target)) {
+        match target.snapshot {
             Some(snapshot) => {
                 self.events.push_back(ReaderEvent::SnapshotChanges { snapshot, input: target.input, changes })
             }
@@ -549,11 +549,7 @@ impl LogReader {
                             SnapshotOutcome::Complete { last_change_position }
                         }
                         LoadResult::Expired => SnapshotOutcome::Expired,
-                        LoadResult::CaughtUp { changes, .. } => {
-                            let create_event = |changes| ReaderEvent::SnapshotChanges { snapshot, input, changes };
-                            self.events.extend(changes.into_iter().map(create_event));
-                            SnapshotOutcome::CaughtUp
-                        }
+                        LoadResult::CaughtUp { .. } => SnapshotOutcome::CaughtUp,
                     };
                     self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, outcome });
                 }

@@ -46,7 +46,7 @@ pub struct SimulationConfig {
     pub undo_bytes_max: usize,
     pub history_bytes_max: usize,
     pub pending_bytes_max: usize,
-    /// Resumes that must load more rows get an `expired` reset, which the checks then allow.
+    /// The memory of the concurrent evaluations of resumes.
     pub resume_bytes_max: Option<usize>,
     /// The probability that an engine starts without a store.
     pub in_memory_probability: f64,

@@ -152,10 +152,7 @@ impl Simulation {
             history,
             now: self.get_time(),
             partition_count: self.cluster.config.partition_count,
-            resume_window: match self.cluster.config.resume_bytes_max {
-                Some(_) => Duration::ZERO,
-                None => self.cluster.config.retention.saturating_sub(self.skipped_retention),
-            },
+            resume_window: self.cluster.config.retention.saturating_sub(self.skipped_retention),
             has_late_message: self.has_late_message,
         }
     }

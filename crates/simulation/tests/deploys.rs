@@ -243,7 +243,6 @@ fn resume_above_resume_bytes_max_across_the_load_of_a_further_column() {
 }
 
 #[test]
-#[should_panic(expected = "N524: a resume across a further column is reset")]
 fn resume_above_resume_bytes_max_across_a_further_column_and_a_restart() {
     check_resume_across_further_column(Upstream::Primary, true);
 }
@@ -284,7 +283,6 @@ fn is_reset_across_further_column(simulation: &mut Simulation) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "N683: a resume across the copy of a busy table is reset")]
 fn resume_across_the_copy_of_a_table_with_many_unmerged_changes() {
     let mut simulation = start_with_stored_issues(Upstream::Postgres, 200);
     limit_changes_after_base(&mut simulation);

@@ -168,22 +168,16 @@ fn resume_from_the_log_if_the_old_bases_are_corrupt() {
 }
 
 #[test]
-fn reset_resumes_whose_rows_exceed_resume_bytes_max() {
-    for (resume_bytes_max, expects_reset) in [(10, true), (1 << 20, false)] {
-        let config = SimulationConfig {
-            history_bytes_max: 2000,
-            resume_bytes_max: Some(resume_bytes_max),
-            ..Default::default()
-        };
-        let mut simulation = start_simulation(config);
-        let node = stop_engine(&mut simulation);
-        run_load(&mut simulation, 10 * SECOND);
-        simulation.cluster.hosts[node].disk = MemoryDisk::default();
-        assert_eq!(start_engine(&mut simulation, node), ONLY_ROWS);
-        let reasons: Vec<_> = simulation.tabs.iter().flat_map(|tab| tab.statistics.reset_counts.keys()).collect();
-        assert_eq!(!reasons.is_empty(), expects_reset, "resume_bytes_max={resume_bytes_max}");
-        assert!(reasons.iter().all(|reason| reason.starts_with("Expired")), "{reasons:?}");
-    }
+fn resume_without_a_base_from_rows_that_exceed_resume_bytes_max() {
+    let config = SimulationConfig { history_bytes_max: 2000, resume_bytes_max: Some(10), ..Default::default() };
+    let mut simulation = start_simulation(config);
+    let node = stop_engine(&mut simulation);
+    run_load(&mut simulation, 10 * SECOND);
+    simulation.cluster.hosts[node].disk = MemoryDisk::default();
+    assert_eq!(start_engine(&mut simulation, node), ONLY_ROWS);
+    assert!(simulation.cluster.engine_metrics.log_resumes.get() > 0);
+    let reasons: Vec<_> = simulation.tabs.iter().flat_map(|tab| tab.statistics.reset_counts.keys()).collect();
+    assert!(reasons.is_empty(), "{reasons:?}");
 }
 
 #[test]

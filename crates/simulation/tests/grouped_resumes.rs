@@ -60,5 +60,5 @@ fn resume_beside_a_token_without_a_base() {
     simulation.verify_convergence();
     assert_eq!(simulation.cluster.engine_metrics.log_resumes.get(), 2);
     let is_reset = [0, 1].map(|tab_index| !simulation.tabs[tab_index].statistics.reset_counts.is_empty());
-    assert_eq!(is_reset, [true, false]);
+    assert_eq!(is_reset, [false, false]);
 }

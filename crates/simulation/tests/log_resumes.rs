@@ -42,7 +42,8 @@ fn serve_many_versions_with_few_reads() {
     let simulation = resume_after_engine_restart(Duration::from_secs(360), Duration::from_millis(100));
     let metrics = &simulation.cluster.engine_metrics;
     let (resume_count, read_count) = (metrics.log_resumes.get(), metrics.log_reads.get());
-    assert!(resume_count >= 40 && read_count <= 4, "{read_count} reads for {resume_count} resumes");
+    // Each input of the query is a read of its own.
+    assert!(resume_count >= 40 && read_count <= 4 * 3, "{read_count} reads for {resume_count} resumes");
     assert_eq!(count_resets(&simulation), 0);
 }
 

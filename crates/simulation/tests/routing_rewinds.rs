@@ -115,7 +115,6 @@ fn reset_only_the_discarded_results_of_a_rebuilt_routing() {
 }
 
 #[test]
-#[should_panic(expected = "N761: a surviving result is reset if its rows from the log exceed resume_bytes_max")]
 fn keep_a_surviving_result_of_a_rebuilt_routing_above_resume_bytes_max() {
     let reset_counts = count_resets_after_rewind(Some(1000), false);
     assert_eq!(reset_counts[1..], [1, 1]);

@@ -28,22 +28,6 @@ pub(crate) struct Base {
     pub layers: Layers,
 }
 
-/// Keeps one base readable. Clones are equal, and the results of two `find_base` calls are not.
-#[derive(Clone)]
-pub struct BaseHandle(pub(crate) Arc<Base>);
-
-impl BaseHandle {
-    pub fn get_version(&self) -> BaseVersion {
-        self.0.version
-    }
-}
-
-impl PartialEq for BaseHandle {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
 struct OldBase {
     base: Base,
     replaced_at: Instant,
@@ -181,7 +165,7 @@ impl Catalog {
     }
 
     /// Returns the old bases of an adopted input with rows, and then its current one.
-    pub fn iter_bases(&self, input: InputId) -> Option<(&RowFormat, impl DoubleEndedIterator<Item = &Base>)> {
+    fn iter_bases(&self, input: InputId) -> Option<(&RowFormat, impl DoubleEndedIterator<Item = &Base>)> {
         let entry = self.inputs.get(&input).filter(|entry| matches!(entry.schema, Schema::Adopted(_)))?;
         Some((entry.get_format(), entry.old_bases.iter().map(|old| &old.base).chain([&entry.base])))
     }

@@ -26,6 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(60);
 pub(crate) struct IndexBuilds {
     /// The inputs that lacked a run when they were scheduled.
     inputs: BTreeSet<InputId>,
+    /// The inputs whose last job had no space. They wait for `retry_at`, and the others continue.
+    postponed_inputs: BTreeSet<InputId>,
     is_job_running: bool,
     retry_at: Option<Instant>,
 }
@@ -41,12 +43,17 @@ impl IndexBuilds {
     }
 
     pub fn submit_job(&mut self, now: Instant, catalog: &Catalog, jobs: &Jobs) {
-        self.retry_at.take_if(|time| *time <= now);
+        if self.retry_at.take_if(|time| *time <= now).is_some() {
+            self.inputs.append(&mut self.postponed_inputs);
+        }
         while !self.is_job_running
-            && self.retry_at.is_none()
             && let Some(input) = self.inputs.pop_first()
         {
-            let Some((layer, index)) = find_missing_run(input, catalog) else { continue };
+            let Some((layer, index)) =
+                find_missing_run(input, catalog).filter(|_| !self.postponed_inputs.contains(&input))
+            else {
+                continue;
+            };
             self.is_job_running = true;
             // A read of this index waits for the job, so the job has the priority of that read.
             jobs.submit(Lane::Load, move |context| {
@@ -58,6 +65,11 @@ impl IndexBuilds {
         }
     }
 
+    fn postpone_input(&mut self, input: InputId, now: Instant) {
+        self.postponed_inputs.insert(input);
+        self.retry_at.get_or_insert(now + RETRY_DELAY);
+    }
+
     /// `result` is `Ok(false)` if the disk had too little free space.
     pub fn complete_job(&mut self, input: InputId, result: Result<bool>, now: Instant, catalog: &mut Catalog) {
         self.is_job_running = false;
@@ -65,11 +77,11 @@ impl IndexBuilds {
             Ok(true) => catalog.record_input(input),
             Ok(false) => {
                 tracing::warn!(?input, retry_delay = ?RETRY_DELAY, "too little free disk space to build a new index");
-                self.retry_at = Some(now + RETRY_DELAY);
+                self.postpone_input(input, now);
             }
             Err(cause @ StoreError::Write { .. }) => {
                 tracing::warn!(?input, %cause, retry_delay = ?RETRY_DELAY, "cannot write a new index");
-                self.retry_at = Some(now + RETRY_DELAY);
+                self.postpone_input(input, now);
             }
             Err(cause) => return tracing::warn!(?input, %cause, "cannot read the rows for a new index"),
         }

@@ -8,6 +8,7 @@ use livejoin_disk::{Disk, Lane};
 
 use crate::error::Result;
 use crate::file::{JobContext, SharedState};
+use crate::history::{HistoryId, HistoryOutput};
 use crate::layer::{Layer, Layers};
 use crate::load::{Chunk, WrittenChunk};
 use crate::manifest::ManifestCompletion;
@@ -34,6 +35,11 @@ pub(crate) enum Completion {
         input: InputId,
         load_id: u64,
         result: Result<Layers>,
+    },
+    History {
+        id: HistoryId,
+        chunk_bytes: usize,
+        result: Result<HistoryOutput>,
     },
     Merge {
         input: InputId,

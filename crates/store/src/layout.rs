@@ -90,9 +90,21 @@ pub(crate) struct EntryEncoder {
 
 impl EntryEncoder {
     /// Appends the entry of a row to `entries`, unless `index` omits the row.
-    pub fn push_row(&mut self, index: &StoredIndex, KeyedRow { primary_key, row }: KeyedRow<'_>, entries: &mut Block) {
+    pub fn push_row(&mut self, index: &StoredIndex, row: KeyedRow<'_>, entries: &mut Block) {
+        if let Some(entry) = self.encode_row(index, row) {
+            entries.push_entry(entry);
+        }
+    }
+
+    /// Returns `None` if `index` omits the row.
+    #[inline]
+    pub fn encode_row(
+        &mut self,
+        index: &StoredIndex,
+        KeyedRow { primary_key, row }: KeyedRow<'_>,
+    ) -> Option<Entry<'_>> {
         if !index.compute_entry(primary_key, row, &mut self.index_entry) {
-            return;
+            return None;
         }
         self.key.clear();
         append_key_prefix(&mut self.key, &self.index_entry.key);
@@ -101,7 +113,7 @@ impl EntryEncoder {
         append_varint(&mut self.value, primary_key.len());
         self.value.extend_from_slice(primary_key);
         self.value.extend_from_slice(row);
-        entries.push_entry(Entry { key: &self.key, value: &self.value });
+        Some(Entry { key: &self.key, value: &self.value })
     }
 }
 

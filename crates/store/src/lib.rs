@@ -6,6 +6,7 @@
 //! | run | An immutable B-tree of blocks: whole rows in the order of one index. |
 //! | layer | A set of rows with a run for each index, and the ids of the rows in lower layers that it replaces or deletes. |
 //! | base | The rows of an input at one version: a stack of layers. Successive bases share their lower layers. |
+//! | history | A base and every later version of its rows, which resumes read with an `as_of`. |
 //! | manifest | The file that lists the bases, with the pointers to their runs. |
 //!
 //! A change has no before-image, so its old entries in the secondary indexes are unknown. A layer therefore hides them by
@@ -21,6 +22,7 @@ mod catalog;
 mod config;
 mod error;
 mod file;
+mod history;
 mod index_builds;
 mod jobs;
 mod layer;
@@ -32,12 +34,12 @@ mod merge_queue;
 mod merged_cursor;
 mod metrics;
 mod read;
-mod retired_bases;
 mod run;
 mod store;
 
-pub use catalog::{BaseHandle, BaseVersion};
+pub use catalog::BaseVersion;
 pub use config::{StoreConfig, open_directory};
 pub use error::StoreError;
+pub use history::{BaseHandle, HistoryId, HistoryPart, HistoryStart};
 pub use metrics::StoreMetrics;
 pub use store::{ReplacementBase, Store, StoreEvent};

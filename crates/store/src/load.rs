@@ -33,7 +33,7 @@ pub(crate) struct Chunk {
 
 #[derive(Clone)]
 pub(crate) struct WrittenChunk {
-    layer: Arc<Layer>,
+    pub layer: Arc<Layer>,
     /// The ids of the layer's rows, unless it is the only chunk.
     id_run: Option<Run>,
 }
@@ -172,7 +172,7 @@ impl Load {
         for chunk in self.queued_chunks.drain(..) {
             let layout = self.layout.clone();
             jobs.submit(Lane::Load, move |context| {
-                let result = write_chunk(&chunk, &layout, is_only_chunk, context);
+                let result = write_chunk(&chunk.parts, &layout, is_only_chunk, context);
                 Completion::Chunk { input, load_id, chunk, result }
             });
         }
@@ -191,8 +191,13 @@ impl Load {
     }
 }
 
-fn write_chunk(chunk: &Chunk, layout: &Layout, is_only_chunk: bool, context: JobContext<'_>) -> Result<WrittenChunk> {
-    let changes = NetChanges::new(chunk.parts.iter().flat_map(|part| ChangeReader::new(part)), layout);
+pub(crate) fn write_chunk(
+    parts: &[Bytes],
+    layout: &Layout,
+    is_only_chunk: bool,
+    context: JobContext<'_>,
+) -> Result<WrittenChunk> {
+    let changes = NetChanges::new(parts.iter().flat_map(|part| ChangeReader::new(part)), layout);
     let mut file = FileWriter::new(true, context);
     let layer = LayerRewrite { layout, layers: &[], changes: &changes, replacing_ids: None, is_bottom: true }
         .write_layer(&mut file)?;
@@ -202,7 +207,7 @@ fn write_chunk(chunk: &Chunk, layout: &Layout, is_only_chunk: bool, context: Job
 }
 
 /// Returns the layers of `chunks`, each of which hides the earlier rows with its keys. Memory holds only repeated keys.
-fn stack_chunks(chunks: Vec<WrittenChunk>, context: JobContext<'_>) -> Result<Layers> {
+pub(crate) fn stack_chunks(chunks: Vec<WrittenChunk>, context: JobContext<'_>) -> Result<Layers> {
     let repeated_ids = find_repeated_ids(&chunks, context)?;
     let stack_chunk = |(chunk, ids): (WrittenChunk, Vec<RowId>)| {
         if ids.is_empty() {

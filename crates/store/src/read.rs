@@ -16,6 +16,7 @@ use crate::jobs::{Completion, Jobs};
 use crate::layer::Layers;
 use crate::layout::{KeyedRow, append_key_prefix, get_key_prefix};
 use crate::merged_cursor::{MergedCursor, MergedEntry};
+use crate::run::RunCursor;
 use crate::{BaseHandle, StoreError};
 
 /// A job with this many reads takes no further input, so that cold inputs are read in parallel.
@@ -188,6 +189,10 @@ impl Seek {
             cursor
                 .push_layer(layer.seek_entry(&request.index, &self.start, context)?, layer.load_replaced_ids(context)?);
         }
+        let history = self.read.base.as_ref().map(|base| &*base.0);
+        for layer in history.iter().flat_map(|history| history.changes.iter()) {
+            cursor.push_layer(RunCursor::seek(layer.get_run(&request.index), &self.start, context)?, None);
+        }
         let prefix = get_key_prefix(&self.start);
         let mut response = ReadResponse::default();
         let mut row_count = 0;
@@ -197,10 +202,12 @@ impl Seek {
             *fuel = fuel.checked_sub(1).ok_or(StoreError::NotCached)?;
             if is_replaced {
                 self.layers[layer_index].skipped_row_count.fetch_add(1, Ordering::Relaxed);
-            } else if row_count >= request.row_count.max(1) || response.rows.len() >= RESPONSE_BYTES_TARGET {
-                response.next_position = Some(position.to_vec());
-                break;
-            } else {
+            } else if let Some(position) = history.map_or(Some(position), |it| it.select_version(layer_index, position))
+            {
+                if row_count >= request.row_count.max(1) || response.rows.len() >= RESPONSE_BYTES_TARGET {
+                    response.next_position = Some(position.to_vec());
+                    break;
+                }
                 let KeyedRow { primary_key, row } = KeyedRow::decode(entry.value);
                 append_change(&mut response.rows, Change { position: 0, key: primary_key, row: Some(row) });
                 row_count += 1;

@@ -13,16 +13,16 @@ use livejoin_progress::Version;
 
 use crate::catalog::{Base, Catalog};
 use crate::file::SharedState;
+use crate::history::{HistoryId, HistoryLoads, HistoryPart, HistoryStart};
 use crate::index_builds::IndexBuilds;
 use crate::jobs::{Completion, Jobs};
 use crate::layer::Layers;
-use crate::layout::{Layout, LayoutCache, RowFormat};
+use crate::layout::{Layout, LayoutCache};
 use crate::load::Loads;
 use crate::manifest::{ManifestWriter, Recovery};
 use crate::merge::find_compaction_start;
 use crate::merge_queue::MergeQueue;
 use crate::read::{CompletedRead, Read, ReadQueue};
-use crate::retired_bases::RetiredBases;
 use crate::{BaseHandle, BaseVersion, StoreConfig, StoreError};
 
 pub enum StoreEvent {
@@ -37,6 +37,11 @@ pub enum StoreEvent {
     Read {
         request: ReadRequest,
         response: ReadResponse,
+    },
+    /// Ends the load of a history. Its writes are not retried.
+    HistoryLoaded {
+        id: HistoryId,
+        result: Result<BaseHandle, StoreError>,
     },
     /// Answers [`Store::read_base`]. After an error, the input has no old bases.
     BaseRead {
@@ -68,8 +73,7 @@ pub struct ReplacementBase {
 /// A write that fails is retried until it succeeds. Meanwhile loads and merges wait, and existing bases stay readable.
 pub struct Store {
     catalog: Catalog,
-    retired_bases: RetiredBases,
-    polled_at: Option<Instant>,
+    histories: HistoryLoads,
     layouts: LayoutCache,
     loads: Loads,
     merges: MergeQueue,
@@ -100,8 +104,7 @@ impl Store {
         let (unused_file_sender, unused_file_receiver) = mpsc::channel();
         Self {
             catalog: Catalog::default(),
-            retired_bases: RetiredBases::default(),
-            polled_at: None,
+            histories: HistoryLoads::default(),
             layouts: LayoutCache::default(),
             loads: Loads::default(),
             merges: MergeQueue::default(),
@@ -132,7 +135,7 @@ impl Store {
             return;
         };
         manifest.replace_identity(identity);
-        self.retired_bases = RetiredBases::default();
+        self.histories.remove_all_loads();
         for input in self.loads.iter_inputs().chain(self.catalog.iter_inputs()).collect::<Vec<_>>() {
             self.remove(input);
         }
@@ -152,28 +155,9 @@ impl Store {
             load.layout = layout;
             return load.version;
         }
-        let has_more_columns = |format: &RowFormat| format.is_superset(&layout.format) && *format != layout.format;
-        if self.catalog.iter_bases(input).is_some_and(|(format, _)| has_more_columns(format)) {
-            self.retire_bases(input);
-        }
         let version = self.catalog.set_layout(input, layout)?;
         self.index_builds.schedule_input(input, &self.catalog);
         Some(version)
-    }
-
-    /// Keeps the bases of `input` with their present columns for `StoreConfig::retention`, even if it is removed.
-    pub fn retire_bases(&mut self, input: InputId) {
-        if let Some(((format, bases), now)) = self.catalog.iter_bases(input).zip(self.polled_at) {
-            let expires_at = now + self.jobs.shared.config.retention;
-            self.retired_bases.add_bases(input, format.clone(), bases.cloned().collect(), expires_at);
-        }
-    }
-
-    /// As `retire_bases`, unless `input` already has retired bases. So repeated calls keep only one further copy on disk.
-    pub fn retire_bases_once(&mut self, input: InputId) {
-        if self.retired_bases.count_generations(input) == 0 {
-            self.retire_bases(input);
-        }
     }
 
     /// Removes `input`, and starts to collect its rows.
@@ -236,7 +220,7 @@ impl Store {
 
     /// Returns the bytes of loaded rows that wait for the disk. They fall to zero without a further `add_rows`.
     pub fn get_queued_bytes(&self) -> usize {
-        self.loads.get_queued_bytes()
+        self.loads.get_queued_bytes() + self.histories.queued_bytes
     }
 
     /// Returns the memory of cached blocks and of the ids of replaced rows.
@@ -263,11 +247,28 @@ impl Store {
         version: Version,
         columns: &[usize],
         is_in_history: impl Fn(&BaseVersion) -> bool,
-    ) -> Option<BaseHandle> {
+    ) -> Option<(BaseHandle, BaseVersion)> {
         let is_usable = |base: &BaseVersion| base.last_change_position <= version.position && is_in_history(base);
-        let base = self.catalog.find_base(input, columns, is_usable);
-        let base = base.or_else(|| self.retired_bases.find_base(input, columns, is_usable))?;
-        Some(BaseHandle(Arc::new(base)))
+        let base = self.catalog.find_base(input, columns, is_usable)?;
+        Some((BaseHandle::new(base.layers), base.version))
+    }
+
+    /// Starts to collect a history of `input`, which can be read by the indexes of `layout`. It affects no base.
+    pub fn start_history(&mut self, id: HistoryId, input: InputId, layout: &StoredLayout) {
+        self.histories.start_load(id, self.layouts.get_layout(input, layout));
+    }
+
+    pub fn add_history_part(&mut self, id: HistoryId, kind: HistoryPart, part: Bytes) {
+        self.histories.add_part(id, kind, part, &self.jobs);
+    }
+
+    /// Answered by [`StoreEvent::HistoryLoaded`], unless that has already reported an error.
+    pub fn finish_history(&mut self, id: HistoryId, start: HistoryStart) {
+        self.histories.finish_load(id, start, &self.jobs);
+    }
+
+    pub fn cancel_history(&mut self, id: HistoryId) {
+        self.histories.remove_load(id);
     }
 
     /// Always answered by [`StoreEvent::BaseRead`].
@@ -297,7 +298,7 @@ impl Store {
         let manifest_deadline = self.manifest.as_ref().and_then(ManifestWriter::get_next_deadline);
         let write_deadline = self.writes_paused_until.or(self.index_builds.get_retry_time());
         let deadlines = [manifest_deadline, self.catalog.get_next_expiration(), write_deadline, self.adoption_deadline];
-        deadlines.into_iter().flatten().chain(self.retired_bases.get_next_expiration()).chain(self.reads_due_at).min()
+        deadlines.into_iter().flatten().chain(self.reads_due_at).min()
     }
 
     pub fn poll(&mut self, now: Instant) -> Vec<StoreEvent> {
@@ -310,9 +311,9 @@ impl Store {
             self.transferred_at = Some(now);
         }
         self.transferred_at.get_or_insert(now);
-        self.polled_at = Some(now);
         self.catalog.expire_old_bases(now);
-        self.retired_bases.expire_bases(now);
+        let histories = self.histories.finished_loads.drain(..);
+        self.events.extend(histories.map(|(id, result)| StoreEvent::HistoryLoaded { id, result }));
         if self.adoption_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.catalog.remove_unadopted_inputs();
         }
@@ -357,8 +358,11 @@ impl Store {
                 continue;
             }
             let input = read.request.input;
+            let has_changes = read.base.as_ref().is_some_and(|base| !base.0.changes.is_empty());
             match read.base.as_ref().map(|base| &base.0.layers).or_else(|| self.catalog.find_layers(input)).cloned() {
-                Some(layers) if layers.is_empty() => self.push_read_event(read, ReadResponse::default()),
+                Some(layers) if layers.is_empty() && !has_changes => {
+                    self.push_read_event(read, ReadResponse::default())
+                }
                 Some(layers) => reads.push((read, layers)),
                 None => self.reads.suspend_read(read),
             }
@@ -392,6 +396,9 @@ impl Store {
             }
             Completion::IndexBuild { input, result } => {
                 return self.index_builds.complete_job(input, result, now, &mut self.catalog);
+            }
+            Completion::History { id, chunk_bytes, result } => {
+                return self.histories.complete_job(id, chunk_bytes, result, &self.jobs);
             }
             Completion::Chunk { input, load_id, chunk, result } => {
                 (input, self.loads.complete_chunk(input, load_id, chunk, result))
@@ -464,7 +471,6 @@ impl Store {
         if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
             // These bases only save time, and current ones need their space.
             self.catalog.expire_old_bases(now + config.retention);
-            self.retired_bases.expire_bases(now + config.retention);
             if self.adoption_deadline.take().is_some() {
                 self.catalog.remove_unadopted_inputs();
             }

@@ -1,4 +1,4 @@
-//! Lets a fill reference the rows of another dataflow instead of copying them from the base.
+//! Lets a fill reference the rows of another arrangement instead of copying them from the base.
 
 use super::{Arrangement, Layout};
 use crate::hash::KeyHash;
@@ -7,8 +7,8 @@ use crate::stored_row::StoredRow;
 /// The default shares no row.
 #[derive(Default)]
 pub(crate) struct SharedRows<'a> {
-    /// Their hasher equals that of the filled arrangement. They may hold other tables, since rows are compared by value.
-    pub arrangements: Vec<&'a Arrangement>,
+    /// It may hold another table, since rows are compared by value.
+    pub arrangement: Option<&'a Arrangement>,
     /// Covers every plan that reads the filled arrangement, now or later.
     pub layout: Layout,
     /// The size of the values of the rows that `deduplicate_row` has replaced.
@@ -19,10 +19,9 @@ impl SharedRows<'_> {
     /// Returns a row of `arrangements` that no plan can distinguish from `row`, or else `row`. `hash` is that of its key.
     #[inline]
     pub(super) fn deduplicate_row(&mut self, row: StoredRow, hash: KeyHash) -> StoredRow {
-        let mut candidates =
-            self.arrangements.iter().filter_map(|arrangement| arrangement.find_row(row.get_key(), hash));
+        let candidate = self.arrangement.and_then(|arrangement| arrangement.find_row(row.get_key(), hash));
         let is_equivalent = |candidate: &&StoredRow| self.layout.are_rows_equivalent(&row, candidate);
-        let Some(shared_row) = candidates.find(is_equivalent) else { return row };
+        let Some(shared_row) = candidate.filter(is_equivalent) else { return row };
         self.shared_bytes += row.get_values().as_bytes().len();
         shared_row.clone()
     }

@@ -1,5 +1,6 @@
 //! The interface of the crate: inputs go in, and view events come out.
 
+mod evaluations;
 mod steps;
 mod stored_inputs;
 mod ticks;
@@ -15,10 +16,10 @@ use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
+pub use self::evaluations::{PastPlans, PastView};
 use crate::arrangement::RecordId;
 use crate::circuit::{Circuit, Resources};
 use crate::collections::Slot;
-use crate::evaluation::PendingEvaluation;
 use crate::eviction::Evictor;
 use crate::hash::KeyedHasher;
 use crate::inputs::Inputs;
@@ -28,7 +29,7 @@ use crate::operator::consolidate::Consolidator;
 use crate::operator::view_result::ViewResult;
 use crate::program::{Program, SharedOrders, compile_program};
 use crate::scheduler::Scheduler;
-use crate::{DataflowError, Delta, Evaluation, Lane, Limits, PlanId, Tenant, ViewId};
+use crate::{DataflowError, Delta, Lane, Limits, PlanId, Tenant, ViewId};
 
 /// A large lane has this many times `Limits::shared_work_max` rows: by default tens of MiB.
 const LARGE_LANE_FACTOR: usize = 16;
@@ -329,33 +330,6 @@ impl Dataflow {
         self.find_result(view).expect("the view is hydrated").1.build_empty_delta()
     }
 
-    /// Starts to compute a whole result at a `position` that the frontiers of the plan's inputs have passed. Steps do the
-    /// work, which is one hydration plus the later updates of the keys that it reads.
-    pub fn start_evaluation(
-        &mut self,
-        plan: PlanId,
-        parameters: &[u8],
-        position: u64,
-        tenant: &Tenant,
-    ) -> Result<Evaluation, DataflowError> {
-        self.inputs.apply_staged_changes(&mut self.resources);
-        let circuit = self.create_circuit(plan, None)?;
-        let cursors = circuit.inputs.iter().zip(&circuit.program.inputs).map(|(input, definition)| {
-            let cursor = self.resources.arrangements[input.arrangement].history.find_position(position);
-            cursor.ok_or(DataflowError::NotRetained { input: definition.kind.get_input(plan.partition), position })
-        });
-        let cursors = cursors.collect::<Result<Vec<_>, _>>()?;
-        let (pending, evaluation) = PendingEvaluation::new(DataflowError::Interrupted { position });
-        let slot = self.instances.insert(Instance::new(plan, 0, circuit));
-        self.instances[slot].start_evaluation(pending, parameters, tenant, &cursors, &mut self.resources);
-        // As a reader, it keeps its keys in memory and ends with its inputs.
-        for input in &self.instances[slot].circuit.inputs {
-            self.resources.arrangements[input.arrangement].readers.push(slot as Slot);
-        }
-        self.yield_instance(slot as Slot, tenant.clone());
-        Ok(evaluation)
-    }
-
     /// Returns the instances with unfinished work, possibly with repetitions. Every other instance is complete through
     /// the lowest frontier of its inputs.
     pub fn list_pending_plans(&self, frontiers: &impl Frontiers<InputId>) -> impl Iterator<Item = PendingPlan> {
@@ -445,16 +419,16 @@ impl Dataflow {
         })
     }
 
-    fn create_circuit(&mut self, plan: PlanId, instance: Option<Slot>) -> Result<Circuit, DataflowError> {
+    fn create_circuit(&mut self, plan: PlanId, instance: Slot) -> Result<Circuit, DataflowError> {
         let PlanId { fingerprint, partition } = plan;
         let program = self.programs.get(&fingerprint).ok_or(DataflowError::UnknownQuery { fingerprint })?;
         let arrangements = self.inputs.resolve_inputs(program, partition, &mut self.resources)?;
-        Ok(Circuit::new(program.clone(), &arrangements, instance, &mut self.resources))
+        Ok(Circuit::new(program.clone(), &arrangements, Some(instance), &mut self.resources))
     }
 
     fn create_instance(&mut self, plan: PlanId, lane: Lane) -> Result<usize, DataflowError> {
         let instance = self.instances.vacant_key();
-        let circuit = self.create_circuit(plan, Some(instance as Slot))?;
+        let circuit = self.create_circuit(plan, instance as Slot)?;
         for (input, definition) in circuit.inputs.iter().zip(&circuit.program.inputs) {
             if !circuit.program.is_replicated(definition) {
                 self.resources.arrangements[input.arrangement].readers.push(instance as Slot);
@@ -488,7 +462,9 @@ impl Dataflow {
             if !is_evaluation {
                 ended_views.extend(instance.views.iter_ids());
             }
-            instance.evaluation.take().into_iter().for_each(|evaluation| evaluation.interrupt());
+            for arrangement in instance.evaluation.take().into_iter().flat_map(|it| it.into_private_arrangements()) {
+                self.inputs.discard_arrangement(arrangement, &mut self.resources);
+            }
             if instance.circuit.is_large() || instance.circuit.has_garbage() {
                 self.discarded_circuits.push(instance.into_discarded_circuit());
             }

@@ -1,32 +1,16 @@
 //! The interface for the caller that keeps the bases of stored inputs. [`crate::storage`] defines the terms.
 
-use std::collections::BTreeSet;
-
 use livejoin_data::InputId;
 use livejoin_progress::Version;
 
 use super::Dataflow;
-use crate::arrangement::{Layout, SharedRows};
-use crate::{PlanId, ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
+use crate::arrangement::SharedRows;
+use crate::{ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
 
 impl Dataflow {
     /// Returns what a base of `input` must hold for the current application.
     pub fn get_stored_layout(&self, input: InputId) -> StoredLayout {
         StoredLayout { layout: self.inputs.get_layout(input), hasher: self.resources.hasher }
-    }
-
-    /// Returns the columns of `input` that `plan` reads, possibly with repetitions.
-    pub fn list_plan_columns(&self, plan: PlanId, input: InputId) -> impl Iterator<Item = usize> {
-        self.iter_plan_layouts(plan, input).flat_map(Layout::iter_used_columns)
-    }
-
-    fn iter_plan_layouts(&self, plan: PlanId, input: InputId) -> impl Iterator<Item = &Layout> {
-        self.iter_plan_inputs(plan).filter(move |(plan_input, _)| *plan_input == input).map(|(_, layout)| layout)
-    }
-
-    fn iter_plan_inputs(&self, plan: PlanId) -> impl Iterator<Item = (InputId, &Layout)> {
-        let definitions = self.programs.get(&plan.fingerprint).into_iter().flat_map(|program| &program.inputs);
-        definitions.map(move |definition| (definition.kind.get_input(plan.partition), &definition.layout))
     }
 
     /// Returns the layout with which `input` was loaded. Its changes need only those columns.
@@ -48,34 +32,14 @@ impl Dataflow {
 
     /// Answers a request, in any order. The answer to one from before a reload or a `finish_merge` is ignored.
     pub fn complete_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
-        self.fill_range(request, response, &mut SharedRows::default());
-    }
-
-    /// As `complete_read`, but references a row of `source` instead of copying it if `plans` read the same values in both.
-    /// Only `plans` may run from now on, and `source` must have the same secret. Returns the bytes that are not copied.
-    pub fn complete_read_with_shared_rows(
-        &mut self,
-        request: &ReadRequest,
-        response: &ReadResponse,
-        source: &Self,
-        plans: &BTreeSet<PlanId>,
-    ) -> usize {
-        // After the copy of a table, a plan reads it as another input.
-        let source_inputs = plans.iter().flat_map(|plan| source.iter_plan_inputs(*plan));
-        let numbers = BTreeSet::from_iter(source_inputs.filter_map(|(input, _)| source.inputs.find_arrangement(input)));
-        let arrangements = numbers.into_iter().map(|number| &source.resources.arrangements[number]).collect();
-        let mut shared_rows = SharedRows { arrangements, ..SharedRows::default() };
-        for layout in plans.iter().flat_map(|plan| self.iter_plan_layouts(*plan, request.input)) {
-            shared_rows.layout.merge(layout);
-        }
-        self.fill_range(request, response, &mut shared_rows);
-        shared_rows.shared_bytes
-    }
-
-    fn fill_range(&mut self, request: &ReadRequest, response: &ReadResponse, shared_rows: &mut SharedRows<'_>) {
         self.inputs.apply_staged_changes(&mut self.resources);
         if let Some(arrangement) = self.inputs.find_arrangement(request.input) {
-            self.resources.arrangements[arrangement].fill_range(request, response, &self.resources.hasher, shared_rows);
+            self.resources.arrangements[arrangement].fill_range(
+                request,
+                response,
+                &self.resources.hasher,
+                &mut SharedRows::default(),
+            );
             self.wake_waiting_instances(arrangement);
         }
     }
@@ -147,7 +111,7 @@ impl Dataflow {
             .unwrap_or_else(|| panic!("input {input:?} is not loaded"))
     }
 
-    fn wake_waiting_instances(&mut self, arrangement: usize) {
+    pub(super) fn wake_waiting_instances(&mut self, arrangement: usize) {
         let residency = self.resources.arrangements[arrangement].residency.iter_mut();
         for instance in residency.flat_map(|it| it.waiting_instances.drain(..)).collect::<Vec<_>>() {
             if self.scheduler.is_awaiting_rows(instance) {

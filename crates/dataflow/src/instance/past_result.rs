@@ -28,7 +28,7 @@ impl Instance {
 
     /// As `run`, for an instance with an evaluation. It is `Idle` once that has its result or is cancelled.
     pub fn run_evaluation(&mut self, runner: &mut Runner<'_, '_>) -> Outcome {
-        if self.evaluation.take_if(|evaluation| evaluation.is_cancelled()).is_some() {
+        if self.evaluation.as_ref().is_some_and(|evaluation| evaluation.is_cancelled()) {
             return Outcome::Idle;
         }
         let mut failure = None;
@@ -50,7 +50,7 @@ impl Instance {
                 Ok(result.build_snapshot(0..usize::MAX, &self.circuit.program.output))
             }
         };
-        self.evaluation.take().expect("the instance has an evaluation").finish(result);
+        self.evaluation.as_mut().expect("the instance has an evaluation").set_result(result);
         Outcome::Idle
     }
 }

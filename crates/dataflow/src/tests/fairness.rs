@@ -10,7 +10,7 @@ use livejoin_progress::{Frontier, Version};
 use livejoin_sql::Query;
 
 use super::fixture::compile_application;
-use crate::{Dataflow, Limits, PlanId, ViewEvent, ViewId};
+use crate::{Dataflow, Limits, PastView, PlanId, ViewEvent, ViewId};
 
 /// No row matches, so a view reads its whole project.
 const SEARCH: &str = "SELECT id FROM issues WHERE project_id = :project AND id % 1000000 + :term = 0";
@@ -186,11 +186,15 @@ fn share_work_by_tenant_whatever_the_number_of_its_resumes() {
     let mut tenants = Tenants::new(SEARCH);
     let (plan, position) = (tenants.get_plan(), tenants.version.position);
     let parameters = encode_row([LARGE_PROJECT.into(), LARGE_PROJECT.into()]);
-    let mut start_evaluation =
-        |tenant: &str| tenants.dataflow.start_evaluation(plan, &parameters, position, &tenant.into()).unwrap();
+    let mut start_evaluation = |tenant: &str| {
+        tenants
+            .dataflow
+            .start_evaluation(PastView { plans: None, plan, parameters: &parameters, position }, &tenant.into())
+            .unwrap()
+    };
     let _evaluations: Vec<_> = (0..32).map(|_| start_evaluation("many")).collect();
     let evaluation = start_evaluation("one");
-    let shared_work = tenants.run_until(|_| evaluation.has_result());
+    let shared_work = tenants.run_until(|_| evaluation.has_output());
     let work_per_evaluation = (shared_work + tenants.run_until(|_| false)) / 33;
     assert!(shared_work <= 2 * work_per_evaluation + DELAY_WORK_MAX, "{shared_work} against {work_per_evaluation}");
 }

@@ -11,7 +11,7 @@ use super::client::ClientResult;
 use super::database::{Database, get_record_number, get_record_version};
 use super::reference::{Failure, evaluate_plan};
 use super::store::Store;
-use crate::{Dataflow, DataflowError, Delta, Limits, PlanId, ViewError, ViewEvent, ViewId};
+use crate::{Dataflow, DataflowError, Delta, Limits, PastView, PlanId, ViewError, ViewEvent, ViewId};
 
 pub const SCHEMA: &str = "
     CREATE TABLE users (id bigint PRIMARY KEY, team_id bigint NOT NULL, name text, manager_id bigint);
@@ -298,7 +298,11 @@ impl Fixture {
 
     /// Runs steps until an evaluation has its result, which also advances the views.
     pub fn evaluate_at(&mut self, plan: PlanId, parameters: &[u8], position: u64) -> Result<Delta, DataflowError> {
-        let evaluation = self.dataflow.start_evaluation(plan, parameters, position, &"".into())?;
+        let view = PastView { plans: None, plan, parameters, position };
+        if let Some((input, _)) = self.dataflow.list_past_inputs(view)?.pop() {
+            return Err(DataflowError::NotRetained { input, position });
+        }
+        let evaluation = self.dataflow.start_evaluation(view, &"".into())?;
         loop {
             let has_work = self.step(5) | self.store.answer_requests(&mut self.dataflow);
             match evaluation.take_result() {
@@ -379,7 +383,8 @@ impl Fixture {
 
 /// Evaluates a view in a dataflow whose views have no work left, and whose inputs are in memory.
 pub fn evaluate_in_memory(dataflow: &mut Dataflow, plan: PlanId, parameters: &[u8], position: u64) -> Delta {
-    let evaluation = dataflow.start_evaluation(plan, parameters, position, &"".into()).unwrap();
+    let evaluation =
+        dataflow.start_evaluation(PastView { plans: None, plan, parameters, position }, &"".into()).unwrap();
     while dataflow.step(&|_| Frontier::after(Version::INITIAL), usize::MAX, &mut |_, event| panic!("{event:?}")) {}
     evaluation.take_result().unwrap().unwrap()
 }

@@ -119,26 +119,32 @@ fn keep_only_the_matches_of_a_long_search() {
 }
 
 #[test]
-fn share_only_the_rows_of_another_dataflow_whose_used_columns_are_equal() {
+fn share_only_the_live_rows_whose_used_columns_equal_the_past_ones() {
     let queries = format!("-- name: main\n{PROJECT};\n-- name: other\nSELECT status FROM issues WHERE id = :id;");
-    let mut live = Fixture::new(compile_application(&queries), Limits::default());
-    live.commit(&(1..=4).map(|id| format!("put issues {id} 1 1 7 open {id};")).collect::<String>());
-    live.subscribe("main", "project=1");
-
-    let mut past = Fixture::from_query(PROJECT);
+    let mut past = Fixture::new(compile_application(&queries), Limits::default());
     past.residence = Residence::Stored;
     past.commit(
         "put issues 1 1 1 7 open 1; put issues 2 1 1 7 done 2; put issues 3 1 1 7 open 30; put issues 5 1 1 7 open 5",
     );
-    let view = past.create_view("main", |_| "1".to_owned());
-    let plans = [past.subscriptions[&view].get_plan()].into();
+    let past_view = past.create_view("main", |_| "1".to_owned());
     past.dataflow.step(&|_| Frontier::after(get_record_version(1)), usize::MAX, &mut |_, _| {});
     past.store.accept_requests(&mut past.dataflow);
-    let (request, response) = past.store.responses.remove(0);
-    let shared_bytes = past.dataflow.complete_read_with_shared_rows(&request, &response, &live.dataflow, &plans);
-    let row = encode_row([Datum::Null, Datum::Null, 1_i64.into(), Datum::Null, Datum::Null, 1_i64.into()]);
-    assert_eq!(shared_bytes, 2 * row.len(), "only the rows with id 1 and 2 are equivalent");
-    drop(live);
+    let response = past.store.responses[0].1.clone();
     past.run_until_idle();
-    assert_eq!(past.format_result(view), "4 38");
+    assert_eq!(past.format_result(past_view), "4 38");
+
+    let mut live = Fixture::new(compile_application(&queries), Limits::default());
+    live.commit(&(1..=4).map(|id| format!("put issues {id} 1 1 7 open {id};")).collect::<String>());
+    let view = live.subscribe("main", "project=1");
+    live.dataflow.compact(get_record_version(1), 0);
+    let (plan, parameters) = (live.subscriptions[&view].get_plan(), live.subscriptions[&view].parameters.clone());
+    let view = crate::PastView { plans: None, plan, parameters: &parameters, position: 0 };
+    let mut evaluation = live.dataflow.start_evaluation(view, &"".into()).unwrap();
+    live.run_until_idle();
+    let request = evaluation.take_read_requests().remove(0);
+    live.dataflow.complete_past_read(&mut evaluation, &request, &response);
+    let row = encode_row([Datum::Null, Datum::Null, 1_i64.into(), Datum::Null, Datum::Null, 1_i64.into()]);
+    assert_eq!(evaluation.shared_bytes, 2 * row.len(), "only the rows with id 1 and 2 are equivalent");
+    live.run_until_idle();
+    assert_eq!(evaluation.take_result(), Some(Ok(past.dataflow.get_result(past_view))));
 }

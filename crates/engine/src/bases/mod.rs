@@ -24,7 +24,7 @@ use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::LogReader;
-use livejoin_store::{BaseHandle, BaseVersion, ReplacementBase, Store, StoreError, StoreEvent};
+use livejoin_store::{BaseVersion, ReplacementBase, Store, StoreEvent};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -71,8 +71,7 @@ pub struct StorageConfig {
     pub unwritten_bytes_max: usize,
     /// Loads pause while more of their rows than this wait for the disk.
     pub queued_bytes_max: usize,
-    /// A resume for which no base on disk is usable loads its inputs into memory. Beyond these bytes it is reset,
-    /// and fewer resumes run at a time if they exceed them together.
+    /// The memory of the concurrent evaluations of resumes, besides one of any size.
     pub resume_bytes_max: usize,
 }
 
@@ -146,12 +145,8 @@ pub(crate) enum BaseEvent {
     /// A read of the input has been answered, or has to be requested again.
     RowsRead(InputId),
     Failed(InputId),
-    /// Answers `Bases::read_base`.
-    BaseRead {
-        base: BaseHandle,
-        request: Box<ReadRequest>,
-        result: Result<ReadResponse, StoreError>,
-    },
+    /// An event for `PastResults`.
+    History(Box<StoreEvent>),
 }
 
 pub(crate) struct Bases {
@@ -261,21 +256,6 @@ impl Bases {
         })
     }
 
-    /// As `Store::find_base`.
-    pub fn find_base(
-        &self,
-        input: InputId,
-        version: Version,
-        columns: &[usize],
-        is_in_history: impl Fn(&BaseVersion) -> bool,
-    ) -> Option<BaseHandle> {
-        self.store.find_base(input, version, columns, is_in_history)
-    }
-
-    pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
-        self.store.read_base(base, request);
-    }
-
     pub fn add_rows(&mut self, dataflow: &mut Dataflow, input: InputId, rows: Bytes) {
         let has_rows = self.ensure_receiving(dataflow, input) || !rows.is_empty();
         self.states.insert(input, InputState::new(BaseState::Receiving { has_rows }));
@@ -291,7 +271,7 @@ impl Bases {
         self.sorting_count += 1;
     }
 
-    /// For retiring bases, and for the load of a replacement, which affects no other state before `apply_replacement`.
+    /// For histories, and for the load of a replacement, which affects no other state before `apply_replacement`.
     pub fn get_store_mut(&mut self) -> &mut Store {
         &mut self.store
     }
@@ -413,6 +393,8 @@ impl Bases {
         let mut inputs: Vec<_> =
             states.map(|(input, _)| *input).filter(|it| stale_inputs.binary_search(it).is_err()).collect();
         inputs.sort_unstable();
+        // An input that no query reads any more keeps its columns until its release, for the resumes from before the deploy.
+        inputs.retain(|&input| !dataflow.get_stored_layout(input).list_indexes().is_empty());
         inputs.retain(|&input| self.store.set_layout(input, &dataflow.get_stored_layout(input)).is_none());
         inputs
     }
@@ -522,9 +504,7 @@ impl Bases {
                 dataflow.finish_merge(input);
                 Some(BaseEvent::RowsRead(input))
             }
-            StoreEvent::BaseRead { base, request, result } => {
-                Some(BaseEvent::BaseRead { base, request: request.into(), result })
-            }
+            StoreEvent::HistoryLoaded { .. } | StoreEvent::BaseRead { .. } => Some(BaseEvent::History(event.into())),
             StoreEvent::Failed { input, cause } => {
                 tracing::error!(?input, %cause, "the rows on disk are unusable: reloading the input");
                 Some(BaseEvent::Failed(input))

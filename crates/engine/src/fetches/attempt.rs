@@ -162,15 +162,13 @@ impl<'a, 'context> Attempt<'a, 'context> {
     }
 
     fn create_resume(&self, current: CurrentView) -> Option<Resume> {
-        let FetchContext { reader, replica, memory_pressure, .. } = &*self.context;
+        let FetchContext { reader, replica, .. } = &*self.context;
         let (handle, resume_version) = self.resume_point?;
         let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
         let issued_version = replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
         let CurrentView { plan, view, version } = current;
         let position = timelines.get_surviving_position(issued_version, version.timeline);
-        let tenant = &self.table.get_fetch(self.id).tenant;
-        let can_start_evaluation = self.table.can_start_evaluation(tenant, *memory_pressure);
-        Some(Resume { plan, view, version, handle, resume_version, position, can_start_evaluation })
+        Some(Resume { plan, view, version, handle, resume_version, position })
     }
 
     fn answer_fetch(&mut self, current: CurrentView) {
@@ -187,7 +185,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
             (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
             (Some(_), Some(mut resume)) => match resume.compute_answer(self.context.replica, fetch) {
                 Ok(answer) => answer,
-                Err(missing_result) => return self.await_past_result(&resume, missing_result),
+                Err(MissingResult) => return self.await_past_result(&resume),
             },
         };
         let dataflow = &mut self.context.replica.dataflow;
@@ -238,26 +236,19 @@ impl<'a, 'context> Attempt<'a, 'context> {
         Some(1)
     }
 
-    fn await_past_result(&mut self, resume: &Resume, missing_result: MissingResult) {
-        match missing_result {
-            MissingResult::Evaluating(evaluation) => self.table.become_evaluating(self.id, resume.position, evaluation),
-            MissingResult::EvaluationLimit => self.table.become_awaiting_evaluation_slot(self.id),
-            MissingResult::NotRetained => {
-                let FetchContext { replica, metrics, .. } = self.context;
-                let fetch = self.table.get_fetch(self.id);
-                let request = PastRequest {
-                    fetch: self.id,
-                    tenant: fetch.tenant.clone(),
-                    plan: resume.plan,
-                    parameters: fetch.request.parameters.clone(),
-                    as_of: Version::new(resume.resume_version.timeline, resume.position),
-                    tables: fetch.resume_progress.get_tables(),
-                };
-                replica.past_results.add_request(request, &replica.application);
-                metrics.log_resumes.inc();
-                self.table.become_reading_past_result(self.id);
-            }
-        }
+    fn await_past_result(&mut self, resume: &Resume) {
+        let replica = &mut *self.context.replica;
+        let fetch = self.table.get_fetch(self.id);
+        let request = PastRequest {
+            fetch: self.id,
+            tenant: fetch.tenant.clone(),
+            plan: resume.plan,
+            parameters: fetch.request.parameters.clone(),
+            as_of: Version::new(resume.resume_version.timeline, resume.position),
+            tables: fetch.resume_progress.get_tables(),
+        };
+        replica.past_results.add_request(request, &replica.application, &replica.dataflow);
+        self.table.become_reading_past_result(self.id);
     }
 
     fn send_delta(&mut self, CurrentView { plan, view, version }: CurrentView, kind: FetchKind, delta: &Delta) {

@@ -20,7 +20,7 @@ mod table;
 
 use std::time::Instant;
 
-use livejoin_cluster::{Environment, LinkId, MemoryPool, MemoryPressure, Priority};
+use livejoin_cluster::{Environment, LinkId, MemoryPool, Priority};
 use livejoin_data::{InputId, PartitionId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::Fetch;
@@ -35,9 +35,11 @@ use self::queue::{FETCH_BACKLOG_COUNT_MIN, FetchQueue};
 pub(crate) use self::state::FetchId;
 use self::state::{Blocker, PendingFetch};
 use self::table::{FetchTable, Waiter};
+use crate::bases::Bases;
 use crate::gateways::{Gateways, Subscriber};
 use crate::memory::MEMORY_WAIT_TIMEOUT;
 use crate::metrics::EngineMetrics;
+use crate::past_results::PastContext;
 use crate::replica::{Replica, STEP_ROW_COUNT};
 
 /// The fetches that one poll takes from each queue, besides those in progress.
@@ -63,7 +65,6 @@ pub(crate) struct FetchContext<'a> {
     pub replica: &'a mut Replica,
     pub gateways: &'a mut Gateways,
     pub metrics: &'a EngineMetrics,
-    pub memory_pressure: MemoryPressure,
     pub memory_pool: &'a MemoryPool,
 }
 
@@ -131,36 +132,28 @@ impl Fetches {
 
     /// Advances a bounded number of fetches. Returns whether that may have left work that `get_deadline` does not see.
     pub fn poll(&mut self, context: &mut FetchContext<'_>) -> bool {
-        let now = context.environment.get_time();
         self.apply_events(context);
-        for response in context.replica.past_results.evaluate_results() {
-            self.table.wake_reading_fetch(response, now);
-        }
+        let has_past_work = self.poll_past_results(context);
         let mut attempt_count = self.serve_encoder(context);
         attempt_count += self.serve_send_windows(context);
-        attempt_count += self.serve_evaluation_slots(context);
         attempt_count += self.serve_queue(context);
-        let FetchContext { reader, replica, metrics, .. } = context;
-        let is_pending = |id| self.table.has_fetch(id);
-        let read_count =
-            replica.past_results.start_reads(reader, &replica.application, replica.bases.as_ref(), is_pending);
-        metrics.log_reads.inc_by(read_count as u64);
-        // An attempt may have given the dataflow work. A read that needs nothing from the log is runnable once the reader's
-        // events have been applied.
-        attempt_count > 0 || read_count > 0 || replica.past_results.has_runnable_read()
+        // An attempt may have given the dataflow work.
+        attempt_count > 0 || has_past_work
     }
 
     /// Returns when to poll again. Must be the last step of the engine's poll, since any other step can end a blocker.
     pub fn get_deadline(&mut self, context: &FetchContext<'_>) -> Option<Instant> {
         let FetchContext { environment, replica, gateways, .. } = context;
         let now = environment.get_time();
+        if replica.past_results.has_work() {
+            return Some(now);
+        }
         if self.table.get_count() == 0 {
             return None;
         }
         let has_event = gateways.has_cancelled_fetches()
             || replica.inputs.has_changed_inputs()
             || replica.views.has_hydration_events()
-            || self.table.find_evaluated_fetch().is_some()
             || self.iter_unblocked_fetches(context).next().is_some();
         let has_turn = self.table.get_queue().has_started_fetches()
             || self.table.has_large_results()
@@ -174,10 +167,22 @@ impl Fetches {
         [memory_deadline, start_time, self.confirmation.get_next_request_time(&self.table)].into_iter().flatten().min()
     }
 
+    /// Queues the fetches whose past result is complete. Returns whether an evaluation may have started.
+    fn poll_past_results(&mut self, context: &mut FetchContext<'_>) -> bool {
+        let now = context.environment.get_time();
+        let Replica { past_results, application, dataflow, bases, metrics, .. } = context.replica;
+        let has_work = past_results.has_work();
+        let store = bases.as_mut().map(Bases::get_store_mut);
+        let context = &mut PastContext { application, dataflow, reader: context.reader, store, metrics };
+        past_results.poll(context, now).into_iter().for_each(|response| self.table.wake_reading_fetch(response, now));
+        has_work
+    }
+
     /// Removes the cancelled fetches, and queues those whose wait is over.
     fn apply_events(&mut self, context: &mut FetchContext<'_>) {
         let now = context.environment.get_time();
         for id in context.gateways.take_cancelled_fetches() {
+            context.replica.past_results.remove_request(id);
             self.table.remove_fetch(id);
         }
         for input in context.replica.inputs.take_changed_inputs() {
@@ -186,7 +191,6 @@ impl Fetches {
         for view in context.replica.views.drain_hydration_events() {
             self.table.wake_waiters(Blocker::Hydration(view), now);
         }
-        self.table.wake_evaluated_fetches(now);
         self.table.wake_fetches(self.iter_unblocked_fetches(context).collect(), now);
         if self.confirmation.get_next_request_time(&self.table).is_some_and(|time| time <= now) {
             context.reader.await_next_record(context.environment);
@@ -236,17 +240,6 @@ impl Fetches {
                     self.advance_fetch(context, id, Turn::SendWindow);
                 }
             }
-        }
-        attempt_count
-    }
-
-    fn serve_evaluation_slots(&mut self, context: &mut FetchContext<'_>) -> usize {
-        let mut attempt_count = 0;
-        while attempt_count < ATTEMPT_COUNT_MAX
-            && let Some(id) = self.table.run_next_evaluation(context.memory_pressure)
-        {
-            self.advance_fetch(context, id, Turn::Admission);
-            attempt_count += 1;
         }
         attempt_count
     }

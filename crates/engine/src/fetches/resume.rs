@@ -5,7 +5,7 @@
 //! other rows than it was computed from, whatever happened to the log, and a subscription is reset after a rewind
 //! exactly when it showed a discarded change.
 
-use livejoin_dataflow::{DataflowError, Delta, Evaluation, PlanId, ViewId};
+use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 
@@ -40,17 +40,13 @@ impl ResumeProgress {
         self.tables
     }
 
-    pub fn set_past_result(&mut self, position: u64, result: PastResult) {
-        self.past_result = Some(Box::new((position, result)));
+    /// Without a `result`, the next attempt requests it again.
+    pub fn set_past_result(&mut self, position: u64, result: Option<PastResult>) {
+        self.past_result = result.map(|result| Box::new((position, result)));
     }
 
-    /// After an interruption, the next attempt starts another evaluation.
-    pub fn finish_evaluation(&mut self, position: u64, evaluation: &Evaluation) {
-        match evaluation.take_result().expect("the evaluation has ended") {
-            Ok(rows) => self.set_past_result(position, PastResult::Rows(rows)),
-            Err(DataflowError::Interrupted { .. }) => {}
-            Err(_) => self.set_past_result(position, PastResult::Failed),
-        }
+    fn take_past_result(&mut self, position: u64) -> Result<PastResult, MissingResult> {
+        self.past_result.take().filter(|past| past.0 == position).map(|past| past.1).ok_or(MissingResult)
     }
 
     fn start_step(&mut self, step: ResumeStep) {
@@ -68,17 +64,10 @@ pub(super) struct Resume {
     pub resume_version: Version,
     /// The newest position of `resume_version` that `version` still contains, or that of a later copy of a table.
     pub position: u64,
-    pub can_start_evaluation: bool,
 }
 
-/// Why the result at a resume point is not known yet.
-pub(super) enum MissingResult {
-    Evaluating(Evaluation),
-    /// Its evaluation has to wait for the end of another.
-    EvaluationLimit,
-    /// It has to be read from the log.
-    NotRetained,
-}
+/// The answer needs the result at `Resume::position`, from the tables of `ResumeProgress::get_tables`.
+pub(super) struct MissingResult;
 
 impl Resume {
     fn get_current_handle(&self, replica: &mut Replica) -> Handle {
@@ -109,7 +98,7 @@ impl Resume {
         }
         if fetch.resume_progress.step == ResumeStep::Initial && self.needs_replaced_tables(replica) {
             fetch.resume_progress.tables = PastTables::Replaced;
-            let past_result = self.compute_past_result(replica, fetch)?;
+            let past_result = fetch.resume_progress.take_past_result(self.position)?;
             fetch.resume_progress.start_step(ResumeStep::CurrentTables);
             if let PastResult::Rows(rows) = past_result
                 && rows.checksum == self.handle.checksum
@@ -143,7 +132,11 @@ impl Resume {
         self.position == self.resume_version.position
             && self.handle.query_tag == current_handle.query_tag
             && self.handle != current_handle
-            && replica.past_results.find_copy_position(&replica.application, self.plan, self.position).is_some()
+            && replica
+                .past_results
+                .applications
+                .find_copy_position(&replica.application, self.plan, self.position)
+                .is_some()
     }
 
     fn compute_difference(&self, replica: &Replica, past_rows: &Delta) -> (FetchKind, Option<Delta>) {
@@ -193,12 +186,12 @@ impl Resume {
         if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
             return Ok((reset, None));
         }
-        let past_result = self.compute_past_result(replica, fetch)?;
+        let past_result = fetch.resume_progress.take_past_result(self.position)?;
         if may_lack_routed_rows
             && !matches!(&past_result, PastResult::Rows(rows) if rows.checksum == self.handle.checksum)
         {
             fetch.resume_progress.tables = PastTables::WithoutLaterRoutings;
-            return Err(MissingResult::NotRetained);
+            return Err(MissingResult);
         }
         let rows = match past_result {
             PastResult::Rows(rows) => rows,
@@ -219,26 +212,5 @@ impl Resume {
         let inputs = replica.views.queries[&self.plan.fingerprint].query.get_inputs(self.plan.partition);
         let mut routings = inputs.into_iter().filter_map(|input| schema.get_routing(input.get_table()));
         routings.any(|routing| routing.complete_position > self.position)
-    }
-
-    fn compute_past_result(
-        &self,
-        replica: &mut Replica,
-        fetch: &mut PendingFetch,
-    ) -> Result<PastResult, MissingResult> {
-        if let Some(past) = fetch.resume_progress.past_result.take().filter(|past| past.0 == self.position) {
-            return Ok(past.1);
-        }
-        if fetch.resume_progress.tables != PastTables::Current {
-            return Err(MissingResult::NotRetained);
-        }
-        if !self.can_start_evaluation {
-            return Err(MissingResult::EvaluationLimit);
-        }
-        match replica.dataflow.start_evaluation(self.plan, &fetch.request.parameters, self.position, &fetch.tenant) {
-            Ok(evaluation) => Err(MissingResult::Evaluating(evaluation)),
-            Err(DataflowError::NotRetained { .. }) => Err(MissingResult::NotRetained),
-            Err(_) => Ok(PastResult::Failed),
-        }
     }
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{LinkId, Priority};
 use livejoin_data::{InputId, PartitionId};
-use livejoin_dataflow::{Evaluation, Lane, PlanId, Tenant, ViewId};
+use livejoin_dataflow::{Lane, PlanId, Tenant, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::view::Fetch;
 
@@ -85,11 +85,7 @@ pub(super) enum FetchState {
     Running,
     /// Until `blocker` ends. `version` is what a frontier must reach, and `Version::INITIAL` for any other blocker.
     Blocked { blocker: Blocker, version: Version },
-    /// The limit of concurrent evaluations is reached, for all tenants or for its own.
-    AwaitingEvaluationSlot,
-    /// The live dataflow computes the result at `position`.
-    Evaluating { position: u64, evaluation: Evaluation },
-    /// `PastResults` computes a result that is older than the history in memory.
+    /// `PastResults` computes the result at its resume point.
     ReadingPastResult,
     /// The send window of its link is full, or other results wait for it.
     AwaitingSendWindow,

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Instant;
 
-use livejoin_cluster::{LinkId, MemoryPressure};
+use livejoin_cluster::LinkId;
 use livejoin_data::PartitionId;
-use livejoin_dataflow::{Evaluation, FairQueue, Tenant};
+use livejoin_dataflow::FairQueue;
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
@@ -20,10 +20,6 @@ use crate::past_results::PastResponse;
 
 /// A tenant counts only with a few fetches, since they may be long.
 const TENANT_IN_PROGRESS_COUNT_MAX: usize = 16;
-/// The past results that the dataflow computes at a time. Each has the operator state of a whole view.
-/// A tenant gets half of those that the other tenants leave.
-const EVALUATION_COUNT_MAX: usize = 32;
-const LOW_MEMORY_EVALUATION_COUNT_MAX: usize = 4;
 
 const VERSION_MAX: Version = Version::new(u32::MAX, u64::MAX);
 
@@ -64,8 +60,6 @@ pub(super) struct FetchTable {
     waiters: BTreeSet<Waiter>,
     /// The resumes among the waiters of `Blocker::LogFrontier`, by their time of arrival.
     unconfirmed_resumes: BTreeSet<(Instant, FetchId)>,
-    evaluation_queue: FairQueue<FetchId>,
-    evaluating: Vec<FetchId>,
     /// The cost is in bytes. No queue is empty.
     window_queues: BTreeMap<LinkId, FairQueue<QueuedAnswer>>,
     /// The cost is in slices.
@@ -78,10 +72,6 @@ pub(super) struct FetchTable {
 impl FetchTable {
     pub fn get_count(&self) -> usize {
         self.entries.len()
-    }
-
-    pub fn has_fetch(&self, id: FetchId) -> bool {
-        self.entries.contains_key(&id)
     }
 
     pub fn get_fetch(&self, id: FetchId) -> &PendingFetch {
@@ -125,7 +115,6 @@ impl FetchTable {
                 self.waiters.remove(&Waiter { blocker, version, fetch: id });
                 self.unconfirmed_resumes.remove(&(entry.fetch.received_at, id));
             }
-            FetchState::Evaluating { .. } => self.evaluating.retain(|other| *other != id),
             FetchState::Encoding(_) => self.encoding = None,
             _ => {}
         }
@@ -151,16 +140,6 @@ impl FetchTable {
             self.unconfirmed_resumes.insert((received_at, id));
         }
         self.waiters.insert(Waiter { blocker, version, fetch: id });
-    }
-
-    pub fn become_awaiting_evaluation_slot(&mut self, id: FetchId) {
-        let tenant = self.set_state(id, FetchState::AwaitingEvaluationSlot).tenant.clone();
-        self.evaluation_queue.push_back(tenant, id);
-    }
-
-    pub fn become_evaluating(&mut self, id: FetchId, position: u64, evaluation: Evaluation) {
-        self.set_state(id, FetchState::Evaluating { position, evaluation });
-        self.evaluating.push(id);
     }
 
     pub fn become_reading_past_result(&mut self, id: FetchId) {
@@ -189,26 +168,6 @@ impl FetchTable {
         let mut ids = pop_fetches(&mut self.queue);
         ids.retain(|id| self.become_running(*id).is_some());
         ids
-    }
-
-    /// Runs the fetch of the next tenant that may start an evaluation.
-    pub fn run_next_evaluation(&mut self, memory_pressure: MemoryPressure) -> Option<FetchId> {
-        // Only tenants with a running evaluation are skipped.
-        let mut skipped_turns = Vec::new();
-        let mut next_fetch = None;
-        while next_fetch.is_none()
-            && self.evaluating.len() < get_evaluation_count_max(memory_pressure)
-            && let Some(turn) = self.evaluation_queue.start_turn()
-        {
-            if self.can_start_evaluation(turn.get_tenant(), memory_pressure) {
-                next_fetch = self.evaluation_queue.pop_item(&turn).filter(|id| self.become_running(*id).is_some());
-                self.evaluation_queue.finish_turn(turn, 1);
-            } else {
-                skipped_turns.push(turn);
-            }
-        }
-        skipped_turns.into_iter().for_each(|turn| self.evaluation_queue.finish_turn(turn, 0));
-        next_fetch
     }
 
     /// Runs the next fetch that waits for the send window of `link`.
@@ -253,26 +212,11 @@ impl FetchTable {
         self.wake_fetches(self.waiters.iter().map(|waiter| waiter.fetch).collect(), now);
     }
 
-    pub fn wake_evaluated_fetches(&mut self, now: Instant) {
-        while let Some(id) = self.find_evaluated_fetch()
-            && let Some(FetchState::Evaluating { position, evaluation }) = self.become_running(id)
-        {
-            self.get_fetch_mut(id).resume_progress.finish_evaluation(position, &evaluation);
-            self.become_queued(id, now);
-        }
-    }
-
     pub fn wake_reading_fetch(&mut self, response: PastResponse, now: Instant) {
         if self.become_running(response.fetch).is_some() {
             self.get_fetch_mut(response.fetch).resume_progress.set_past_result(response.position, response.result);
             self.become_queued(response.fetch, now);
         }
-    }
-
-    pub fn find_evaluated_fetch(&self) -> Option<FetchId> {
-        self.evaluating.iter().copied().find(
-            |id| matches!(&self.entries[id].state, FetchState::Evaluating { evaluation, .. } if evaluation.has_result()),
-        )
     }
 
     pub fn iter_waiters(&self, blocker: Blocker) -> impl Iterator<Item = &Waiter> {
@@ -333,13 +277,8 @@ impl FetchTable {
             let Some(entry) = self.entries.get(id).filter(|entry| entry.fetch.is_in_progress(now)) else {
                 return false;
             };
-            let has_slot = matches!(
-                entry.state,
-                FetchState::Queued
-                    | FetchState::Blocked { .. }
-                    | FetchState::AwaitingEvaluationSlot
-                    | FetchState::Evaluating { .. }
-            );
+            let has_slot =
+                matches!(entry.state, FetchState::Queued | FetchState::Blocked { .. } | FetchState::ReadingPastResult);
             *counts.entry(&entry.fetch.tenant).or_default() += usize::from(has_slot);
             true
         });
@@ -354,15 +293,6 @@ impl FetchTable {
         }
         self.get_fetch(self.recently_started[0]).started_at.expect("it has started") + IN_PROGRESS_DURATION_MAX
     }
-
-    pub fn can_start_evaluation(&self, tenant: &Tenant, memory_pressure: MemoryPressure) -> bool {
-        let tenant_count = self.evaluating.iter().filter(|id| self.get_fetch(**id).tenant == *tenant).count();
-        tenant_count < get_evaluation_count_max(memory_pressure).saturating_sub(self.evaluating.len())
-    }
-}
-
-fn get_evaluation_count_max(memory_pressure: MemoryPressure) -> usize {
-    if memory_pressure == MemoryPressure::Normal { EVALUATION_COUNT_MAX } else { LOW_MEMORY_EVALUATION_COUNT_MAX }
 }
 
 /// Returns the fetch whose turn it is, and charges its tenant.
@@ -386,52 +316,6 @@ mod tests {
         fetch.tenant = tenant.to_string().into();
         table.insert_fetch(fetch);
         table.run_queued_fetches(FetchQueue::pop_new_fetches)[0]
-    }
-
-    /// Gives each of `tenants` a fetch, which takes an evaluation slot or waits for one.
-    fn request_evaluations(tenants: impl Iterator<Item = u64>, memory_pressure: MemoryPressure) -> FetchTable {
-        let mut table = FetchTable::default();
-        for (request_id, tenant) in (0..).zip(tenants) {
-            let id = insert_running_fetch(&mut table, request_id, tenant);
-            match table.can_start_evaluation(&table.get_fetch(id).tenant, memory_pressure) {
-                true => table.evaluating.push(id),
-                false => table.become_awaiting_evaluation_slot(id),
-            }
-        }
-        table
-    }
-
-    #[test]
-    fn limit_the_concurrent_evaluations_of_all_tenants_and_of_each() {
-        let count_evaluations = |tenant_count: u64, memory_pressure| {
-            request_evaluations((0..100).map(|index| index % tenant_count), memory_pressure).evaluating.len()
-        };
-        assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::Normal)), [32, 16]);
-        assert_eq!([100, 1].map(|tenant_count| count_evaluations(tenant_count, MemoryPressure::High)), [4, 2]);
-    }
-
-    /// Returns how many evaluations a further tenant starts after `tenant_count` others have started all that they can.
-    fn count_evaluations_after_other_tenants(tenant_count: u64, memory_pressure: MemoryPressure) -> usize {
-        let table = request_evaluations((0..(tenant_count + 1) * 40).map(|index| index / 40), memory_pressure);
-        table.evaluating.iter().filter(|id| id.0 / 40 == tenant_count).count()
-    }
-
-    #[test]
-    fn leave_evaluations_to_further_tenants() {
-        let counts = [1, 2, 3, 4, 5].map(|count| count_evaluations_after_other_tenants(count, MemoryPressure::Normal));
-        assert_eq!(counts, [8, 4, 2, 1, 1]);
-        assert_eq!(count_evaluations_after_other_tenants(2, MemoryPressure::High), 1);
-    }
-
-    #[test]
-    fn give_a_free_evaluation_slot_to_a_tenant_below_its_limit() {
-        let mut table = request_evaluations([0, 0, 0, 1, 2, 3, 3].into_iter(), MemoryPressure::High);
-        assert_eq!(table.run_next_evaluation(MemoryPressure::High), None);
-        table.evaluating.pop();
-        table.remove_fetch(FetchId(5));
-        assert_eq!(table.run_next_evaluation(MemoryPressure::High), Some(FetchId(6)));
-        assert_eq!(table.run_next_evaluation(MemoryPressure::High), None);
-        assert_eq!(table.run_next_evaluation(MemoryPressure::Normal), Some(FetchId(2)));
     }
 
     #[test]

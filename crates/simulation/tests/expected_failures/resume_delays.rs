@@ -80,25 +80,21 @@ fn resume_a_cheap_view_beside_the_expensive_resumes_of_another_tenant() {
 }
 
 #[test]
-#[should_panic(expected = "N1000: a resume waits for the evaluations of many other tenants")]
 fn resume_a_cheap_view_beside_the_expensive_resumes_of_six_tenants() {
     Scenario::start(6, 6, 1).check_added_delay("N1000: a resume waits for the evaluations of many other tenants");
 }
 
 #[test]
-#[should_panic(expected = "N1001: a resume waits for the evaluations of its tenant")]
 fn resume_a_cheap_view_beside_the_expensive_resumes_of_its_tenant() {
     Scenario::start(1, 0, 1).check_added_delay("N1001: a resume waits for the evaluations of its tenant");
 }
 
 #[test]
-#[should_panic(expected = "N1020: a tenant resumes one view at a time")]
 fn resume_many_cheap_views_beside_the_expensive_resumes_of_four_tenants() {
     Scenario::start(4, 4, 160).check_added_delay("N1020: a tenant resumes one view at a time");
 }
 
 #[test]
-#[should_panic(expected = "N742: an old token waits for those of another tenant")]
 fn resume_a_cheap_view_from_before_the_history_beside_another_tenant() {
     let mut scenario = Scenario::start(1, 1, 1);
     restart_engine(&mut scenario.simulation, false);
@@ -107,7 +103,6 @@ fn resume_a_cheap_view_from_before_the_history_beside_another_tenant() {
 
 /// A real engine aborts beyond its budget, which all its clients see as a failover.
 #[test]
-#[should_panic(expected = "N961: concurrent resumes exceed their share of the memory budget")]
 fn resume_many_expensive_views_within_resume_bytes_max() {
     let Scenario { mut simulation, expensive_views, .. } = Scenario::start(1, 1, 1);
     let (view, tokens) = &expensive_views[0];
@@ -148,7 +143,6 @@ fn measure_resumes_across_many_changes(resume_bytes_max: usize) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "N744: resumes across more changes than resume_bytes_max take over 10 s")]
 fn resume_within_10_s_across_more_changes_than_resume_bytes_max() {
     assert!(measure_resumes_across_many_changes(1 << 20) <= RESUME_DELAY_MAX);
     let delay = measure_resumes_across_many_changes(4000);

@@ -73,7 +73,6 @@ impl Scenario {
 }
 
 #[test]
-#[should_panic(expected = "N681: a token that resumes alone is reset beside later ones")]
 fn resume_beside_later_tokens_of_the_same_base() {
     let mut scenario = Scenario::start();
     let tokens =
@@ -85,7 +84,6 @@ fn resume_beside_later_tokens_of_the_same_base() {
 }
 
 #[test]
-#[should_panic(expected = "N682: a resume at the memory budget is reset")]
 fn resume_from_a_base_at_the_memory_budget() {
     let mut scenario = Scenario::start();
     let tokens = [scenario.insert_issues(1)];
@@ -101,7 +99,6 @@ fn resume_from_a_base_at_the_memory_budget() {
 }
 
 #[test]
-#[should_panic(expected = "N743: a token from between two deep rewinds is reset")]
 fn resume_from_between_two_rewinds_that_exceed_the_history() {
     let mut scenario = Scenario::start();
     let token = scenario.create_token_below_deep_rewind();
@@ -127,7 +124,6 @@ fn is_token_reset_after_restart(has_rewind: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "N992: after a rewind and a restart, a surviving token is reset")]
 fn resume_after_a_restart_from_a_base_whose_version_is_discarded() {
     assert!(!is_token_reset_after_restart(false));
     assert!(!is_token_reset_after_restart(true), "N992: after a rewind and a restart, a surviving token is reset");

@@ -35,7 +35,7 @@ fn read_a_base_after_a_restart_without_writing_it_again() {
     assert_eq!(ChangeReader::new(&rows).count(), 10);
     assert_eq!(driver.config.metrics.written_bytes.get(), written_bytes);
     let old_base = driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap();
-    assert_eq!(old_base.get_version(), create_version(1));
+    assert_eq!(old_base.1, create_version(1));
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn keep_a_base_for_every_version_in_the_retention_and_one_per_interval() {
         driver.merge_changes(encode_items([5], &position.to_string()), position);
         let oldest_position = position.saturating_sub(retention.as_secs()).max(1);
         let base = driver.store.find_base(driver.input, Version::new(1, oldest_position), &[], |_| true).unwrap();
-        assert!(base.get_version().version.position + old_base_interval.as_secs() >= oldest_position);
+        assert!(base.1.version.position + old_base_interval.as_secs() >= oldest_position);
         driver.run_for(10 * SECOND);
         assert!(driver.list_run_files().len() as u64 <= retention.as_secs() / old_base_interval.as_secs() + 2);
     }
@@ -147,10 +147,7 @@ fn keep_the_empty_base_of_an_input_that_gets_its_first_row() {
     driver.run_for(2 * SECOND);
     assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(9))]);
     driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
-    assert_eq!(
-        driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap().get_version(),
-        create_version(1)
-    );
+    assert_eq!(driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap().1, create_version(1));
 }
 
 #[test]
@@ -159,7 +156,7 @@ fn read_a_pinned_base_of_a_removed_input() {
     let base = driver.store.find_base(driver.input, Version::new(1, 1), &[], |_| true).unwrap();
     driver.store.remove(driver.input);
     driver.run_for(2 * driver.config.retention);
-    driver.store.read_base(&base, driver.create_request(&create_layout(&[BY_LIST]).get_primary_index(), 5, 1));
+    driver.store.read_base(&base.0, driver.create_request(&create_layout(&[BY_LIST]).get_primary_index(), 5, 1));
     let Some(StoreEvent::BaseRead { result, .. }) = driver.run_jobs().pop() else { panic!("no answer") };
     assert_eq!(result.unwrap().rows, encode_items([5], "a"));
 }
@@ -238,35 +235,7 @@ fn skip_a_base_that_is_not_in_the_history() {
     let mut driver = start_loaded_store();
     driver.merge_changes(encode_items([5], "b"), 9);
     let base = driver.store.find_base(driver.input, Version::new(2, 20), &[], |base| base.version.position != 9);
-    assert_eq!(base.unwrap().get_version(), create_version(1));
-}
-
-#[test]
-fn keep_one_retired_copy_across_repeated_reloads() {
-    let mut driver = start_loaded_store();
-    let file_count = driver.list_run_files().len();
-    for _ in 0..4 {
-        driver.store.retire_bases_once(driver.input);
-        driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..100, "b"));
-        driver.run_for(3 * SECOND);
-    }
-    assert_eq!(driver.list_run_files().len(), 2 * file_count);
-}
-
-#[test]
-fn keep_a_retired_base_with_its_columns_for_the_retention() {
-    let mut driver = start_loaded_store();
-    let (input, version) = (driver.input, Version::new(1, 1));
-    let columns = create_layout(&[BY_LIST]).list_columns();
-    driver.store.set_layout(input, &create_layout(&["SELECT id FROM items WHERE team_id = :team"])).unwrap();
-    driver.store.remove(input);
-    driver.run_for(driver.config.retention - 3 * SECOND);
-    assert!(driver.store.find_base(input, version, &columns, |_| true).is_some());
-    assert!(driver.store.find_base(input, version, &[columns.len()], |_| true).is_none());
-
-    driver.run_for(5 * SECOND);
-    assert!(driver.store.find_base(input, version, &columns, |_| true).is_none());
-    assert_eq!(driver.list_run_files(), [""; 0]);
+    assert_eq!(base.unwrap().1, create_version(1));
 }
 
 /// Reads each index of `queries`, and returns the number of runs that these reads have built.
@@ -315,7 +284,6 @@ fn retry_the_build_of_a_deployed_index_without_pausing_other_writes() {
 }
 
 #[test]
-#[should_panic(expected = "N1002: an index without disk space blocks the build for a smaller input")]
 fn build_the_index_of_a_small_input_beside_one_without_disk_space() {
     let (mut driver, queries) = (Driver::new(StoreConfig::default()), [BY_LIST, BY_RANK]);
     let mut inputs = crate::driver::list_inputs();

@@ -1,4 +1,5 @@
 mod costs;
 mod driver;
+mod history;
 mod lifecycle;
 mod model;

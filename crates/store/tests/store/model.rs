@@ -150,13 +150,14 @@ impl Model {
         let version = Version::new(1, self.position.saturating_sub(self.random.random_range(0..20)));
         let base = self.driver.store.find_base(input, version, &[], |_| true).filter(|_| self.random.random_bool(0.3));
         match &base {
-            Some(base) => {
-                assert!(base.get_version().last_change_position <= version.position);
+            Some((base, base_version)) => {
+                assert!(base_version.last_change_position <= version.position);
                 self.driver.store.read_base(base, request.clone());
             }
             None => self.driver.store.read(request.clone()),
         }
-        self.reads.push(PendingRead { request, base, position });
+        let position = base.as_ref().map_or(position, |(_, base_version)| base_version.version.position);
+        self.reads.push(PendingRead { request, base: base.map(|(base, _)| base), position });
     }
 
     fn take_read(&mut self, request: &ReadRequest, base: Option<&BaseHandle>) -> Option<PendingRead> {
@@ -186,6 +187,7 @@ impl Model {
 
     fn handle_event(&mut self, event: StoreEvent) {
         match event {
+            StoreEvent::HistoryLoaded { .. } => panic!("no history was started"),
             StoreEvent::Opened { .. } => panic!("the store opened twice"),
             StoreEvent::Loaded { input } => assert!(self.inputs[&input].position.is_some()),
             StoreEvent::Read { request, response } => {
@@ -194,8 +196,7 @@ impl Model {
                 self.check_response(&request, &response, read.position, last);
             }
             StoreEvent::BaseRead { base, request, result } => {
-                self.take_read(&request, Some(&base)).expect("a read is answered once");
-                let position = base.get_version().version.position;
+                let position = self.take_read(&request, Some(&base)).expect("a read is answered once").position;
                 match result {
                     Ok(response) => self.check_response(&request, &response, position, position),
                     Err(cause) => assert!(self.faults == Faults::Corruption, "{cause}"),
