@@ -12,5 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** Long evaluations of six tenants that start one after another, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
+**Before the redesign.** Long evaluations of six tenants that start one after another, or of three from 65% of the memory budget, take all of them. Admitting every tenant's first would bring N961 back.
 Expected failure: `resume_a_cheap_view_beside_the_expensive_resumes_of_six_tenants` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

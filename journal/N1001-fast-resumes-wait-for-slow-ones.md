@@ -6,6 +6,8 @@
 
 **Cause.** Evaluations are admitted regardless of their cost. A tenant's 16 run in turns, so none ends much before all do.
 
-**Open.** No fix was tried. The limit stays, since engines aborted without it. Views with little measured work could be admitted outside it.
+**Before the redesign.** No fix was tried. The limit stays, since engines aborted without it. Views with little measured work could be admitted outside it.
 
 **Test.** The expected failure `resume_a_cheap_view_beside_the_expensive_resumes_of_its_tenant` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

@@ -7,6 +7,6 @@ in the other order, it was built. The delay of a failover that follows was not m
 
 **Cause.** A job without space delays all builds, and the retry takes the lowest input, which is the same one.
 
-**Open.** No fix was tried. A retry could start with the next input.
+**Fix.** Only the input without space waits for the retry.
 
-**Test.** The expected failure `build_the_index_of_a_small_input_beside_one_without_disk_space` in `crates/store`.
+**Test.** `build_the_index_of_a_small_input_beside_one_without_disk_space` in `crates/store`.

@@ -6,6 +6,8 @@
 
 **Cause.** The four hold 30 of the 32 evaluations, which leaves the fifth one at a time.
 
-**Open.** No fix was tried. Views with little operator state could be exempt from the limit. The limit stays, because without it both engines abort.
+**Before the redesign.** No fix was tried. Views with little operator state could be exempt from the limit. The limit stays, because without it both engines abort.
 
 **Test.** The expected failure `resume_many_cheap_views_beside_the_expensive_resumes_of_four_tenants` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

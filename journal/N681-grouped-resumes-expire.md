@@ -17,5 +17,7 @@ When a read is refused, the requests with a newer base than its oldest one are r
 
 **Cost.** If every base is too old, the resets follow up to 15 loads, and one more per base, instead of one.
 
-**Still open.** A read is bisected three times at most. Tokens of one base then expire together if the newest needs over 32 MiB of changes.
+**Before the redesign.** A read is bisected three times at most. Tokens of one base then expire together if the newest needs over 32 MiB of changes.
 Expected failure: `resume_beside_later_tokens_of_the_same_base` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

@@ -23,4 +23,6 @@ and `refuse_only_the_resume_whose_rows_from_bases_exceed_the_memory_budget` in `
 **Cost.** Large resumes run one after the other, and later resumes wait for them. Each row from a base costs one lookup per input of its plans, and a comparison.
 At the memory budget, a large resume can be reset.
 
-**Open.** The reset at the budget breaks the promise of a resume within 5 minutes. Its expected failure is `resume_from_a_base_at_the_memory_budget` in `crates/simulation`.
+**Before the redesign.** The reset at the budget breaks the promise of a resume within 5 minutes. Its expected failure is `resume_from_a_base_at_the_memory_budget` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

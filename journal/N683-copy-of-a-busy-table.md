@@ -8,6 +8,8 @@ connected tabs of an unchanged query got an `expired` reset.
 **Cause.** The switch to the copy discards the history in memory, so the resume starts from the newest base, which is up to 135 s old. Above 32 MiB of
 changes since then, the reader loads all rows, and those exceed the limit of 128 MiB.
 
-**State.** Open; no fix has been attempted. A higher limit on changes would only move the threshold. The engine should merge an input's history before it retires its bases.
+**Before the redesign.** Open; no fix has been attempted. A higher limit on changes would only move the threshold. The engine should merge an input's history before it retires its bases.
 
 **Test.** The expected failure `resume_across_the_copy_of_a_table_with_many_unmerged_changes` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

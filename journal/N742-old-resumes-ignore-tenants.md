@@ -17,5 +17,7 @@ than before. The next read is the one whose next tenant has waited longest. From
 
 **Cost.** A read that waits for its turn keeps its rows, within the common limit of reads.
 
-**Still open.** The requests of one read run in the order of their positions, and at most eight reads start, in arrival order, whatever their tenants.
+**Before the redesign.** The requests of one read run in the order of their positions, and at most eight reads start, in arrival order, whatever their tenants.
 Expected failure: `resume_a_cheap_view_from_before_the_history_beside_another_tenant` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

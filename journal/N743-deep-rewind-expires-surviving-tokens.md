@@ -13,6 +13,8 @@ have no proof. It used to give up at the first, although an older one was usable
 
 **Cost.** Both copies of a reloaded input stay on disk for 5.5 minutes. A full disk drops the retired one at once, and a restart loses it (N524).
 
-**Still open.** The first version kept one more copy per rewind: 60 MB grew to 604 MB after eight. A rewind now retires nothing while the input has retired bases, so tokens
+**Before the redesign.** The first version kept one more copy per rewind: 60 MB grew to 604 MB after eight. A rewind now retires nothing while the input has retired bases, so tokens
 from between the two reloads expire (`keep_one_retired_copy_across_repeated_reloads` in `crates/store`).
 Expected failure: `resume_from_between_two_rewinds_that_exceed_the_history` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

@@ -6,6 +6,8 @@
 
 **Cause.** The read is bisected until its changes fit the limit. The 20 resulting reads have one key, so they run one after the other.
 
-**State.** Open; no fix has been attempted. To run concurrently within the limit, reads would have to keep fewer changes.
+**Before the redesign.** Open; no fix has been attempted. To run concurrently within the limit, reads would have to keep fewer changes.
 
 **Test.** The expected failure `resume_within_10_s_across_more_changes_than_resume_bytes_max` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

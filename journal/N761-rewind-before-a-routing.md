@@ -17,9 +17,9 @@ The simulation now allows the reset only where it would allow `expired`.
 
 **Cost.** These resumes wait for a read of the table from a base or from the log, also those that end with a reset.
 
-**Still open.** No fix has been attempted for either. The expected failures are in `crates/simulation`.
+**Still open.** No fix has been attempted. The expected failure is in `crates/simulation`.
 
 - The rewind withdraws the whole routing, also for the columns that were complete at the fork, since the schema has one `complete_position` per routing. Its queries
   wait while the engines load the table: `bound_the_rows_that_a_rewind_to_before_a_routing_loads`.
-- If no base serves the fork and the rows exceed the limit of 128 MiB for resumes, a surviving result is still reset:
-  `keep_a_surviving_result_of_a_rebuilt_routing_above_resume_bytes_max`.
+
+The reset of a surviving result above 128 MiB is [fixed](resumes-with-as-of.md).

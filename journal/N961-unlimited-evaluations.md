@@ -12,5 +12,7 @@
 
 **Cost.** Many tenants with long evaluations delay the resumes of others. From 65% of the budget, a takeover finishes its resumes more slowly.
 
-**Still open.** The limit counts evaluations, not bytes, so 32 of very large views can exceed the budget.
+**Before the redesign.** The limit counts evaluations, not bytes, so 32 of very large views can exceed the budget.
 Expected failure: `resume_many_expensive_views_within_resume_bytes_max` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.

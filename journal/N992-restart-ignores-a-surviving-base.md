@@ -7,6 +7,8 @@ loaded the input again, and a token from after the rewind got an `expired` reset
 
 **Cause.** The fix of N892 changed only past reads. A starting engine still adopts a base only if no rewind has discarded its version.
 
-**Open.** No fix was tried.
+**Before the redesign.** No fix was tried.
 
 **Test.** The expected failure `resume_after_a_restart_from_a_base_whose_version_is_discarded` in `crates/simulation`.
+
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.
