@@ -11,4 +11,4 @@ loaded the input again, and a token from after the rewind got an `expired` reset
 
 **Test.** The expected failure `resume_after_a_restart_from_a_base_whose_version_is_discarded` in `crates/simulation`.
 
-**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test.
+**Closed** by [one mechanism for resumes](resumes-with-as-of.md), which has no limit on rows and admits evaluations by their bytes. The expected failure is now a test. The restart still loads the input again.

@@ -67,6 +67,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Restarting an engine from its disk](engine-restart.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
+- [One mechanism for resumes](resumes-with-as-of.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
 
@@ -419,15 +420,15 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N522 | **partly fixed** | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
 | N680 | fixed | [the changes between two resume tokens aborted both engines](N680-changes-between-resumes.md) |
-| N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
-| N682 | **partly fixed** | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
-| N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
+| N681 | fixed | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
+| N682 | fixed | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
+| N683 | fixed | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
 | N761 | **partly fixed** | [a rewind to before a routing was complete reset results that had survived](N761-rewind-before-a-routing.md) |
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
-| N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
-| N743 | **partly fixed** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
-| N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
+| N742 | fixed | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
+| N743 | fixed | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
+| N744 | fixed | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | **partly fixed** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
@@ -436,10 +437,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
 | N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
-| N961 | **partly fixed** | [the resumes of recent tokens aborted both engines](N961-unlimited-evaluations.md) |
-| N1000 | **partly fixed** | [two tenants took all evaluations](N1000-two-tenants-take-all-evaluations.md) |
+| N961 | fixed | [the resumes of recent tokens aborted both engines](N961-unlimited-evaluations.md) |
+| N1000 | fixed | [two tenants took all evaluations](N1000-two-tenants-take-all-evaluations.md) |
 | N1003 | fixed | [other tenants resumed one view at a time](N1003-serial-resumes-beside-a-large-tenant.md) |
-| N1020 | **open** | [beside four large tenants, another resumes one view at a time](N1020-serial-resumes-beside-four-tenants.md) |
+| N1020 | fixed | [beside four large tenants, another resumes one view at a time](N1020-serial-resumes-beside-four-tenants.md) |
 | N1014 | fixed | [a restored WAL passed the head between two checks](N1014-wal-passes-the-head-between-two-checks.md) |
 | N950 | fixed | [a restart after a large unpublished commit reloads](N950-streamed-commit-passes-the-anchor.md) |
 | N951 | fixed | [after the crash of a backend, a failover reports surviving commits as rewound](N951-no-sample-after-a-backend-crash.md) |
@@ -449,7 +450,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
-| N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
+| N524 | fixed | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
 | N550 | fixed | [a result of many small rows waited for other tenants' large ones](N550-row-count-delays-small-results.md) |
 | N640 | fixed | [a resume across a copy aborted both engines](N640-unchanged-resume-after-a-reset.md) |
 | N642 | fixed | [a replica does not build a deployed index before a failover](N642-replica-lacks-a-deployed-index.md) |
@@ -522,9 +523,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N1103 | fixed | [a load of over 30 s outlasted its lease, and never ended](N1103-load-outlasts-its-lease.md) |
 | E2 | fixed | [a constant delay was forgotten after a minute](E2-constant-delay.md) |
 | V1 | fixed | [a tab was live while its resume waited](V1-live-while-a-resume-waits.md) |
-| N1002 | **open** | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
-| N992 | **open** | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
-| N1001 | **open** | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
+| N1002 | fixed | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
+| N992 | fixed | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
+| N1001 | fixed | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
 | N1010 | fixed | [reconnects evict the first sample of a run](N1010-reconnects-evict-a-sample.md) |
 | N1011 | fixed | [an origin's time causes a reload at the upgrade](N1011-origin-time-reloads-at-the-upgrade.md) |
 | N1012 | fixed | [`check` accepted weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |

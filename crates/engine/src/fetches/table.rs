@@ -340,11 +340,11 @@ mod tests {
         let mut table = FetchTable::default();
         let ids = [0, 1, 2, 3].map(|request_id| insert_running_fetch(&mut table, request_id, 0));
         table.become_blocked(ids[0], Blocker::LogFrontier, VERSION_MAX);
-        table.become_awaiting_evaluation_slot(ids[1]);
+        table.become_reading_past_result(ids[1]);
         table.become_awaiting_send_window(ids[2], 1);
         table.become_awaiting_encoder(ids[3], 2);
         ids.into_iter().for_each(|id| table.remove_fetch(id));
-        assert_eq!(table.run_next_evaluation(MemoryPressure::Normal), None);
+        table.wake_reading_fetch(PastResponse { fetch: ids[1], position: 0, result: None }, Instant::now());
         assert_eq!(table.run_next_in_window(LinkId(0)), None);
         assert_eq!(table.run_next_large_result(), None);
         assert_eq!(table.find_unconfirmed_resume(None), None);
