@@ -10,4 +10,4 @@ manual says. So a version that a backend computes itself is `rewound` too.
 
 **Test.** `fork_after_a_failover_that_keeps_the_slot_and_loses_an_undelivered_commit`.
 
-**Cost.** A failover with a surviving slot now costs a reload.
+**Cost.** A failover with a surviving slot costs a reload, unless the slot is [synchronized](synchronized-slots.md).

@@ -43,6 +43,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 ## PostgreSQL
 
 - [Proving that PostgreSQL's stream continues the log](postgres-continuity.md)
+- [Continuing on a synchronized slot](synchronized-slots.md)
 - [Snapshots, schema changes and large transactions](postgres-reloads.md)
 - [Changing one table at a time](postgres-migrations.md)
 
@@ -540,6 +541,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | D1 | fixed | [`check` left its settings in the application's connection pool](D1-settings-left-in-a-pool.md) |
 | D9 | fixed | [a scan in a slot's first snapshot could corrupt the table](D9-hint-bits-in-a-first-snapshot.md) |
 | D10 | fixed | [old minor versions of PostgreSQL lose decoded changes](D10-minor-versions.md) |
+| D11 | fixed | [a surviving slot did not avoid a reset](synchronized-slots.md) |
 | E3 | fixed | [for 5 s after a new overload, results used the built-in function](E3-new-overload.md) |
 | E4 | fixed | [the default `sslmode` took rows from an unverified server](E4-unverified-postgres.md) |
 | E5 | fixed | [casts and parameters ignored `array_nulls = off`](E5-array-nulls.md) |

@@ -57,6 +57,11 @@ pub(crate) struct Slot {
     pub confirmed_lsn: Option<u64>,
     pub active_pid: Option<u32>,
     pub holder_name: Option<String>,
+    /// Whether PostgreSQL 17 or later has synchronized it from a former primary. A slot whose file was copied to a standby
+    /// may have lost the catalog rows that decoding needs.
+    pub is_synchronized: bool,
+    /// Whether standbys may synchronize it. `None` before PostgreSQL 17.
+    pub has_failover: Option<bool>,
     /// Whether it is a `pgoutput` slot of this database.
     is_compatible: bool,
 }
@@ -113,8 +118,10 @@ pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotNa
                     'confirmed_lsn', CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn - '0/0' END,
                     'active_pid', active_pid,
                     'holder_name', (SELECT application_name FROM pg_stat_activity WHERE pid = active_pid),
+                    'is_synchronized', to_jsonb(slot) -> 'synced' = 'true' IS TRUE,
+                    'has_failover', to_jsonb(slot) -> 'failover',
                     'is_compatible', coalesce(plugin = 'pgoutput' AND database = current_database(), false))
-                FROM pg_replication_slots WHERE slot_name = '{name}'))"
+                FROM pg_replication_slots slot WHERE slot_name = '{name}'))"
     );
     let settings: ServerSettings = connection.query_json(&sql).await?;
     let mut problems = Vec::from_iter(enable_statistics(connection).await.err().map(|error| error.to_string()));

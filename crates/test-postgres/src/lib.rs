@@ -198,9 +198,10 @@ fn create_command(program: &Path, root_directory: &Path, runs_as_nobody: bool) -
     command
 }
 
-/// Returns the directory that `pg_config` reports, or else that of the newest version in Debian's layout.
+/// Returns the directory that `pg_config` reports, or else that of the newest version in Debian's layout. The variable
+/// `PG_CONFIG` selects another `pg_config`.
 pub fn find_binary_directory() -> Option<PathBuf> {
-    let output = Command::new("pg_config").arg("--bindir").output();
+    let output = Command::new(std::env::var_os("PG_CONFIG").unwrap_or("pg_config".into())).arg("--bindir").output();
     let configured = output.map(|output| PathBuf::from(String::from_utf8_lossy(&output.stdout).trim()));
     let packaged =
         fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|entry| entry.path().join("bin"));

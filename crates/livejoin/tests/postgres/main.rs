@@ -31,6 +31,7 @@ mod stalls;
 mod standby;
 mod stored_rows;
 mod streamed_transactions;
+mod synchronized_slots;
 mod time_zones;
 mod types;
 mod unreadable_values;

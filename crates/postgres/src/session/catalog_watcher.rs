@@ -97,10 +97,10 @@ impl CatalogWatcher {
             return Err(SourceError::TargetChanged("a setting of the role or the database has changed".to_owned()));
         }
         let mut check = outcome.check;
-        self.report_reverts(link).await?;
+        self.report_reverts(connection, link).await?;
         if outcome.has_changed && !self.is_blocked || self.is_read_due() {
             self.read_catalog(connection, link, config).await?;
-            self.report_reverts(link).await?;
+            self.report_reverts(connection, link).await?;
         }
         if self.is_blocked {
             check.altered_table_ids.extend(self.guard.list_changed_tables(connection).await?);
@@ -119,14 +119,15 @@ impl CatalogWatcher {
         self.mapping.tables.iter().filter(move |it| table_ids.contains(&it.table.id)).map(|it| it.upstream.id)
     }
 
-    async fn report_reverts(&mut self, link: &SourceLink) -> Result<()> {
+    async fn report_reverts(&mut self, connection: &mut Connection, link: &SourceLink) -> Result<()> {
         let (suspects, states) = (self.guard.reverts.take_suspects(), self.guard.reverts.take_update());
         if suspects.is_empty() && states.is_none() {
             return Ok(());
         }
+        let lsn = connection.query_json("SELECT pg_current_wal_insert_lsn() - '0/0'").await?;
         link.call(move |ingest| {
             suspects.into_iter().for_each(|(relation_id, cause)| ingest.discard_table(relation_id, cause));
-            states.into_iter().for_each(|states| ingest.set_table_states(states));
+            states.into_iter().for_each(|states| ingest.set_table_states(states, lsn));
         })
         .await
     }

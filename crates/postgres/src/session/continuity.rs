@@ -2,6 +2,9 @@
 //!
 //! These checks name the cause of a break and find the last surviving commit. Passing them proves nothing: the proof
 //! is the decoder's replay of the anchor.
+//!
+//! A new timeline continues the log only on a synchronized slot, and only if it has all WAL that the source has observed,
+//! through the stream or through the catalog.
 
 use pg_walstream::{format_lsn, parse_lsn};
 
@@ -9,13 +12,15 @@ use crate::connection::{Connection, get_lsn, get_text};
 use crate::decoder::Proof;
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
-use crate::source::{FollowedServer, ResumePoint, ServerIdentity};
+use crate::source::{FollowedServer, ResumePoint, ServerIdentity, WalPosition};
 
 pub(crate) struct Upstream<'a> {
     pub server: ServerIdentity,
     pub flush_lsn: u64,
     /// `None` if the slot is missing or has lost WAL.
     pub slot_lsn: Option<u64>,
+    /// See `Slot::is_synchronized`.
+    pub is_slot_synchronized: bool,
     /// Where the server's timeline left that of the checkpoint. `None` if it is the same, or no descendant.
     pub switch_lsn: Option<u64>,
     /// `None` skips the check of the publication.
@@ -44,8 +49,14 @@ pub(crate) fn check_continuity(
         let message = format!("the system identifier changed from {} to {}", old.system_id, new.system_id);
         return Err(Reload { message, surviving_lsn: 0 });
     }
-    // Even if the log has no lost commit, a client can have the version of one.
-    if new.timeline != old.timeline {
+    let has_survived = |position: WalPosition| {
+        position.timeline == new.timeline
+            || position.timeline == old.timeline && upstream.switch_lsn >= Some(position.lsn)
+    };
+    let is_continuation = upstream.is_slot_synchronized
+        && has_survived(WalPosition { timeline: old.timeline, lsn: head_lsn })
+        && resume_point.as_ref().and_then(|point| point.snapshot.catalog_position).is_some_and(has_survived);
+    if new.timeline != old.timeline && !is_continuation {
         let surviving_lsn = upstream.switch_lsn.unwrap_or(0);
         let message =
             format!("timeline {} left timeline {} at {}", new.timeline, old.timeline, format_lsn(surviving_lsn));
@@ -74,4 +85,48 @@ pub(super) async fn read_switch_lsn(replication: &mut Connection, ancestor: u32,
         (fields.next()?.parse() == Ok(ancestor)).then(|| parse_lsn(fields.next()?).ok())?
     };
     Ok(history.lines().find_map(find_switch))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::decoder::Commit;
+
+    #[test]
+    fn continue_on_a_new_timeline_only_if_it_has_all_observed_wal() {
+        let cases = [
+            (true, Some(500), json!({"timeline": 1, "lsn": 500}), true),
+            // An earlier session has read the new server's catalog, and ended before its first commit.
+            (true, Some(500), json!({"timeline": 3, "lsn": 900}), true),
+            (false, Some(500), json!({"timeline": 1, "lsn": 100}), false),
+            (true, None, json!({"timeline": 1, "lsn": 100}), false),
+            (true, Some(499), json!({"timeline": 1, "lsn": 100}), false),
+            (true, Some(500), json!({"timeline": 1, "lsn": 501}), false),
+            (true, Some(500), json!({"timeline": 2, "lsn": 100}), false),
+            (true, Some(500), json!(null), false),
+        ];
+        for (is_slot_synchronized, switch_lsn, catalog_position, is_expected) in cases {
+            let identity = ServerIdentity { system_id: 7, timeline: 1 };
+            let snapshot =
+                json!({"server": identity, "position": 8, "lsn_offset": 0, "catalog_position": catalog_position});
+            let resume_point = ResumePoint {
+                snapshot: serde_json::from_value(snapshot).unwrap(),
+                anchor: Commit { start_lsn: 200, end_lsn: 240, transaction_id: 9, time_us: 0 },
+            };
+            let server = ServerIdentity { timeline: 3, ..identity };
+            let upstream = Upstream {
+                server,
+                flush_lsn: 1000,
+                slot_lsn: Some(200),
+                is_slot_synchronized,
+                switch_lsn,
+                mapping: None,
+            };
+            let result =
+                check_continuity(&upstream, Some(FollowedServer { identity, head_lsn: 500 }), Some(resume_point));
+            assert_eq!(result.is_ok(), is_expected, "{is_slot_synchronized}, {switch_lsn:?}, {catalog_position}");
+        }
+    }
 }

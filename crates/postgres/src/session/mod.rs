@@ -131,9 +131,8 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
         retry.shadowing = ShadowingCheck::default();
     }
-    let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let (mut replication, wal_proof) = tokio::select! {
-        result = open_replication(link, &config.url, &target, &application_name, slot_lsn, retry) => result?,
+        result = open_replication(link, &config.url, &target, &application_name, slot.as_ref(), retry) => result?,
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
     };
     enable_statistics(&mut replication).await?;
@@ -152,7 +151,7 @@ async fn open_replication(
     url: &PostgresUrl,
     target: &Target,
     application_name: &str,
-    slot_lsn: Option<u64>,
+    slot: Option<&Slot>,
     retry: &mut Retry,
 ) -> Result<(Connection, WalProof)> {
     let mut replication = Connection::open_for_replication(url, application_name).await?;
@@ -170,7 +169,14 @@ async fn open_replication(
         return Ok((replication, WalProof::default()));
     };
     let switch_lsn = continuity::read_switch_lsn(&mut replication, old.timeline, server.timeline).await?;
-    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: None };
+    let upstream = continuity::Upstream {
+        server,
+        flush_lsn,
+        slot_lsn: slot.and_then(|slot| slot.confirmed_lsn),
+        is_slot_synchronized: slot.is_some_and(|slot| slot.is_synchronized),
+        switch_lsn,
+        mapping: None,
+    };
     let continuity_reload = continuity::check_continuity(&upstream, followed_server, resume_point).err();
     let reload = continuity_reload.into_iter().chain(retry.reload.clone()).min_by_key(|reload| reload.surviving_lsn);
     let is_resumable = reload.is_none();
@@ -212,6 +218,7 @@ async fn replicate_tables(
         server,
         flush_lsn: retry.initial_flush_lsn,
         slot_lsn,
+        is_slot_synchronized: slot.as_ref().is_some_and(|slot| slot.is_synchronized),
         switch_lsn,
         mapping: Some(&compiled.current),
     };
@@ -247,6 +254,7 @@ async fn replicate_tables(
             (CompiledSources { current, target: None, has_met_lock: compiled.has_met_lock }, guard, None)
         }
     };
+    session.enable_slot_failover().await?;
     let start = match &proof {
         Some(proof) => StreamStart::Anchor(proof.anchor.start_lsn),
         None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
@@ -284,6 +292,15 @@ async fn watch_newest_zone_rules(
 }
 
 impl Session<'_> {
+    /// Lets standbys synchronize the slot, on PostgreSQL 17 and later. The slot must not be in use.
+    async fn enable_slot_failover(&mut self) -> Result<()> {
+        let name = &self.config.slot_name;
+        if check_server(&mut self.control, name).await?.is_some_and(|slot| slot.has_failover == Some(false)) {
+            self.replication.execute(&format!("ALTER_REPLICATION_SLOT \"{}\" (FAILOVER true)", name.as_str())).await?;
+        }
+        Ok(())
+    }
+
     /// Refuses the slot of another log. Ends the connection by which a previous source of this log, which may be paused,
     /// still holds the slot.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {

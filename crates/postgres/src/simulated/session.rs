@@ -159,6 +159,7 @@ impl Step<'_, '_> {
         let followed_server = self.ingest.get_followed_server();
         let switch_lsn = followed_server.and_then(|it| state.switch_lsns.get(&it.identity.timeline).copied());
         let upstream = Upstream {
+            is_slot_synchronized: true,
             server: self.get_server(),
             flush_lsn: state.flush_lsn,
             slot_lsn,

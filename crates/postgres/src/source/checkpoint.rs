@@ -131,6 +131,10 @@ pub(crate) struct Snapshot {
     /// The position of the newest deploy. Below it, the rows of its tables may be incomplete.
     #[serde(default)]
     pub deploy_position: u64,
+    /// The checkpoint reflects no catalog change above this. The catalog is read ahead of the stream, so it can exceed the
+    /// log's head. `None` in a checkpoint of `0a24ba4`.
+    #[serde(default)]
+    pub catalog_position: Option<WalPosition>,
     /// `None` in format 2.
     #[serde(default)]
     pub publication_id: Option<u32>,
@@ -142,6 +146,12 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Records that the session's server was read at `lsn`.
+    pub(super) fn advance_catalog_position(&mut self, lsn: u64) {
+        let position = self.catalog_position.as_mut().expect("the session has started its stream");
+        position.lsn = position.lsn.max(lsn);
+    }
+
     /// Fails if the slot cannot continue with the publication of `mapping`. PostgreSQL looks the publication up as of
     /// each change, and never gets past a time at which it was missing.
     pub fn check_publication(&self, mapping: &Mapping) -> Result<(), Reload> {
@@ -164,6 +174,13 @@ pub(crate) struct ServerIdentity {
     pub system_id: u64,
     /// PostgreSQL's timeline, which is unrelated to the log's.
     pub timeline: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WalPosition {
+    /// PostgreSQL's timeline.
+    pub timeline: u32,
+    pub lsn: u64,
 }
 
 /// Changes with every record.

@@ -14,7 +14,7 @@ use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SourceConfig;
-use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow};
+use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow, WalPosition};
 use super::cleanup::Cleanup;
 use super::deployment::Deployment;
 use super::history::PastAnchors;
@@ -315,6 +315,7 @@ impl Ingest<'_> {
 
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
     pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
+        self.active.get_snapshot_mut().catalog_position = Some(WalPosition { timeline: server.timeline, lsn: 0 });
         let mappings = self.accept_sources(sources);
         let snapshot = self.active.get_snapshot_mut();
         if snapshot.publication_id.is_none() {
@@ -358,8 +359,9 @@ impl Ingest<'_> {
         stream.confirmed_lsn.is_some()
     }
 
-    /// The next record stores `states`. Older ones stay valid, and can only cause a needless copy.
-    pub fn set_table_states(&mut self, states: TableStates) {
+    /// The next record stores `states`, which were read before `lsn`. Older ones stay valid, and can only cause a needless copy.
+    pub fn set_table_states(&mut self, states: TableStates, lsn: u64) {
+        self.active.get_snapshot_mut().advance_catalog_position(lsn);
         self.active.get_snapshot_mut().table_states = states;
         self.active.is_origin_changed = true;
     }

@@ -72,6 +72,7 @@ impl Ingest<'_> {
 
     /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile or is not admitted.
     pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> Mappings {
+        self.active.get_snapshot_mut().advance_catalog_position(sources.current.catalog_lsn);
         let deployment = &mut self.active.deployment;
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);

@@ -32,7 +32,7 @@ use livejoin_writer::{
 };
 use serde_json::json;
 
-pub(crate) use self::checkpoint::{ServerIdentity, Snapshot};
+pub(crate) use self::checkpoint::{ServerIdentity, Snapshot, WalPosition};
 use self::cleanup::Cleanup;
 use self::deployment::Deployment;
 pub(crate) use self::deployment::{DeployError, Sources};

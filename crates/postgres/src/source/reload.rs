@@ -15,7 +15,7 @@ use livejoin_sql::Application;
 use livejoin_writer::BUILT_IN_TABLES;
 use pg_walstream::format_lsn;
 
-use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
+use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState, WalPosition};
 use super::deployment::DeployId;
 use super::history::{PastAnchor, WalProof};
 use super::ingest::Ingest;
@@ -231,6 +231,7 @@ impl Ingest<'_> {
             position,
             lsn_offset,
             deploy_position: position,
+            catalog_position: Some(WalPosition { timeline: server.timeline, lsn: mapping.catalog_lsn }),
             publication_id: mapping.publication.as_ref().map(|publication| publication.id),
             column_checksums: Default::default(),
             table_states,
