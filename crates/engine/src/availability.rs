@@ -88,7 +88,8 @@ impl AvailabilityReporter {
         });
         let previous_queries = std::mem::replace(&mut self.report.queries, queries.collect());
 
-        let views_max = dataflow.get_limits().partition_views_max;
+        // The counts include standbys, of which an engine has about as many as it serves views.
+        let views_max = 2 * dataflow.get_limits().partition_views_max;
         let loads = views
             .partition_view_counts
             .iter()

@@ -68,7 +68,7 @@ impl EngineMetrics {
             registry.register(name, help, counter.clone());
         }
         for (name, help, gauge) in [
-            ("views", "Maintained views", &self.views),
+            ("views", "Maintained views, except for standbys", &self.views),
             ("waiting_fetches", "Fetches that have not been answered", &self.waiting_fetches),
             ("loading_inputs", "Inputs of owned partitions that are not loaded", &self.loading_inputs),
             ("delayed_plans", "Plans that are exceptions to the frontier sent to gateways", &self.delayed_plans),

@@ -27,6 +27,7 @@ impl Replica {
     /// Answers the fetch of a standby, whose view `id` is at `version`.
     pub fn open_standby(&mut self, gateways: &mut Gateways, subscriber: Subscriber, id: ViewId, version: Version) {
         gateways.demote_view(subscriber);
+        self.views.update_standby_flag(id);
         let event = ViewEvent::StandbyOpened { view: subscriber.view, lane: self.dataflow.get_view_lane(id), version };
         gateways.get_or_insert_link(subscriber.link).add_event(event);
     }
@@ -35,6 +36,7 @@ impl Replica {
         for &view in &views {
             if let Some(id) = gateways.demote_view(Subscriber { link, view }) {
                 self.views.set_receives_deltas(id, Subscriber { link, view }, false);
+                self.views.update_standby_flag(id);
             }
         }
         let views = FxHashSet::from_iter(views);

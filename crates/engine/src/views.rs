@@ -19,6 +19,8 @@ struct View {
     /// The partition whose streams it reads, if any.
     partition: Option<PartitionId>,
     is_hydrated: bool,
+    /// Set from a standby's opening or demotion without another receiver, until a subscriber receives deltas.
+    is_standby: bool,
     /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
@@ -32,6 +34,7 @@ pub(crate) struct QueryState {
     pub query: Arc<Query>,
     is_confined: bool,
     pub encoder: ChangeEncoder,
+    /// Excludes the views that are only standbys.
     pub view_count: usize,
     pub delta_count: u64,
     pub fetch_count: u64,
@@ -148,6 +151,7 @@ impl Views {
             fingerprint: plan.fingerprint,
             partition,
             is_hydrated: false,
+            is_standby: false,
             subscribers: SmallVec::new(),
             past_checksum: None,
             event_chain: EventChain::default(),
@@ -178,6 +182,18 @@ impl Views {
     pub fn set_receives_deltas(&mut self, id: ViewId, subscriber: Subscriber, receives_deltas: bool) {
         let subscribers = self.views[id.0 as usize].iter_mut().flat_map(|view| &mut view.subscribers);
         subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|entry| entry.1 = receives_deltas);
+        if receives_deltas {
+            self.update_standby_flag(id);
+        }
+    }
+
+    pub fn update_standby_flag(&mut self, id: ViewId) {
+        let Some(view) = &mut self.views[id.0 as usize] else { return };
+        let is_standby = !view.subscribers.iter().any(|(_, receives_deltas)| *receives_deltas);
+        if std::mem::replace(&mut view.is_standby, is_standby) != is_standby {
+            let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+            state.view_count = if is_standby { state.view_count - 1 } else { state.view_count + 1 };
+        }
     }
 
     /// Returns whether that was the view's last subscriber, so that the caller drops the view from the dataflow.
@@ -189,7 +205,7 @@ impl Views {
 
     fn take_view(&mut self, id: ViewId) -> Option<View> {
         let view = self.views.get_mut(id.0 as usize)?.take()?;
-        self.get_query(view.fingerprint).view_count -= 1;
+        self.get_query(view.fingerprint).view_count -= usize::from(!view.is_standby);
         if let Some(partition) = view.partition
             && let Some(count @ 2..) = self.partition_view_counts.remove(&partition)
         {

@@ -544,7 +544,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
             Message::ViewResponse(response) if self.services.engines.links.has_link(link) => match response {
                 ViewResponse::Context(context) => self.handle_context(environment, link, context),
                 ViewResponse::Availability(report) => {
-                    self.services.engines.links.handle_availability_report(link, report, environment.get_time())
+                    self.services.engines.links.handle_availability_report(link, report)
                 }
                 ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
                 ViewResponse::Attestation(attestation) => {
@@ -582,13 +582,12 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         self.enqueue_woken_connections();
         self.serve_queued_connections();
         self.sweep_connections();
-        let move_deadline = self.services.engines.poll(environment);
+        self.services.engines.poll(environment);
         self.enqueue_woken_connections();
         if !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now) {
             return self.services.now;
         }
-        let timer_deadline = self.services.timers.first().map(|&(time, _)| time);
-        [move_deadline, timer_deadline].into_iter().flatten().fold(self.next_tick_at, Instant::min)
+        self.services.timers.first().map_or(self.next_tick_at, |&(time, _)| time.min(self.next_tick_at))
     }
 
     fn is_ready(&self) -> bool {

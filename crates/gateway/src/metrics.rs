@@ -17,6 +17,7 @@ pub struct GatewayMetrics {
     pub connections: Gauge,
     pub subscriptions: Gauge,
     pub views: Gauge,
+    pub standby_views: Gauge,
     pub engine_links: Gauge,
     pub queued_fetches: Gauge,
     pub buffered_bytes: Gauge,
@@ -30,6 +31,7 @@ pub struct GatewayMetrics {
     pub sent_bytes: Counter,
     pub fetches: Counter,
     pub suspensions: Counter,
+    pub promotions: Counter,
     pub moved_views: Counter,
     pub engine_failures: Counter,
     pub broken_chains: Counter,
@@ -56,6 +58,7 @@ impl GatewayMetrics {
             connections, "Open WebSockets and one-shot queries";
             subscriptions, "Subscriptions, including guards";
             views, "Distinct views that subscriptions read";
+            standby_views, "Views with an open standby on a second engine that is not lagging";
             engine_links, "Open links to engines";
             queued_fetches, "Fetches that wait for admission";
             buffered_bytes, "Deltas that some connection has not consumed";
@@ -69,6 +72,7 @@ impl GatewayMetrics {
             sent_bytes, "Payload of the messages sent to clients";
             fetches, "Fetches sent to engines";
             suspensions, "Subscriptions detached because their connection was blocked or stalled";
+            promotions, "Standbys that were asked to continue a view";
             moved_views, "Views moved between engines that both have a link";
             engine_failures, "Times that a healthy engine's link closed, went silent or fell behind";
             broken_chains, "Gaps and duplicates detected in the batches and deltas of engines";

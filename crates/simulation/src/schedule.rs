@@ -172,6 +172,8 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
         ("moved tenants", engine.moved_tenants.get()),
         ("resumes from the log", engine.log_resumes.get()),
         ("suspended subscriptions", gateway.suspensions.get()),
+        ("promotions", engine.promotions.get()),
+        ("refused promotions", engine.refused_promotions.get()),
         ("moved views", gateway.moved_views.get()),
         ("merged deltas", gateway.merges.get()),
     ];

@@ -101,13 +101,13 @@ fn count_moves_during_index_build(build_duration: Duration) -> u64 {
     });
     simulation.run_for(20 * SECOND);
 
-    let previous_resume_count = simulation.cluster.engine_metrics.resumes.get();
+    let previous_move_count = simulation.cluster.gateway_metrics.moved_views.get();
     simulation.tabs[1].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
     simulation.run_for(build_duration);
     assert!(engines.clone().any(|node| simulation.cluster.hosts[node].disk.get_queued_job_count() > 0));
     heal_faults(&mut simulation);
     simulation.verify_convergence();
-    simulation.cluster.engine_metrics.resumes.get() - previous_resume_count
+    simulation.cluster.gateway_metrics.moved_views.get() - previous_move_count
 }
 
 #[test]

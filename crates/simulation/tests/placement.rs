@@ -136,7 +136,7 @@ fn send_a_delta_once_to_each_gateway_whatever_the_number_of_tabs() {
         let end = count_deltas(&simulation);
         [end[0] - start[0], end[1] - start[1]]
     });
-    assert_eq!([few, many], [[20, 60]; 2]);
+    assert_eq!([few, many], [[40, 60]; 2], "both replicas compute a delta, and only one sends it");
 }
 
 #[test]

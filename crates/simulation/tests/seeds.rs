@@ -3,7 +3,7 @@
 use livejoin_simulation::{Upstream, run_seed, run_seeds, sum_event_counts};
 
 /// Events that the seeds must reach, so that a change of the product or the schedule cannot silently remove a case.
-const REQUIRED_EVENTS: [&str; 30] = [
+const REQUIRED_EVENTS: [&str; 32] = [
     "adopted bases",
     "answered one-shot queries",
     "duplicate frames",
@@ -18,10 +18,12 @@ const REQUIRED_EVENTS: [&str; 30] = [
     "log takeovers",
     "merged deltas",
     "moved views",
+    "promotions",
     "records during the backfill of a routing",
     "records with a fan-out routing",
     "records with a rejected route",
     "records with a time",
+    "refused promotions",
     "rejected transactions",
     "resets: Expired",
     "resets: FrontierViolation",

@@ -57,6 +57,15 @@ fn apply_event(
 ) -> Result<(), EventError> {
     let id = event.get_view();
     let ViewReaders { context, key, .. } = readers;
+    // Before the answer to a promotion, a view's events are those from before its demotion.
+    if let Some(promotion_id) = context.views[*key].get_opening().and_then(|opening| opening.get_promotion_id())
+        && !matches!(event, ViewEvent::Ended { .. })
+    {
+        if event == (ViewEvent::Promoted { view: id, request_id: promotion_id }) {
+            context.views.finish_promotion(context.links, *key);
+        }
+        return Ok(());
+    }
     let chunks = context.links[link].views.get_chunks_mut();
     if let Some(body) = event.get_body_mut() {
         chunks.complete_body(id, body).map_err(|_| EventError::BrokenBody)?;

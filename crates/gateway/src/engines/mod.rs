@@ -19,16 +19,16 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::view::{Batch, BatchPart, FetchKind, Handle, LogContext, ResultChange};
+use livejoin_protocol::view::{Batch, BatchPart, FetchKind, Handle, LogContext, ResultChange, ViewEvent};
 use serde_json::json;
 
 use self::cursors::{CursorContext, CursorTable, Failure, ViewReaders, is_result_discarded};
 pub(crate) use self::cursors::{CursorRole, CursorStart, CursorStatus};
 use self::events::handle_event;
 use self::known_log::KnownLog;
-use self::links::{CloseCause, LinkSet};
+use self::links::{CloseCause, Health, LinkSet};
 pub(crate) use self::links::{EngineContact, Wait};
-use self::moves::{Moves, move_slow_transfers};
+use self::moves::{Moves, leave_failed_engine, move_slow_transfers};
 use self::prefetch::{prefetch_cursors, prefetch_deltas};
 use self::views::ViewTable;
 use crate::catalog::ViewSpec;
@@ -123,13 +123,32 @@ impl Engines {
         let now = environment.get_time();
         prefetch_deltas(&self.cursors, &self.views, link, &part.events);
         for event in part.events {
-            match self.links[link_key].views.find_key(event.get_view()) {
-                Some(key) => handle_event(&mut self.get_readers(key), link_key, event, now),
-                // The event belongs to a warm-up, or has crossed the `Close` of its view.
-                None => self.moves.handle_event(event.get_view()),
+            let link = &self.links[link_key];
+            if let Some(key) = link.views.find_key(event.get_view()) {
+                if matches!(event, ViewEvent::Fetched { .. }) {
+                    self.moves.request_review(key);
+                }
+                handle_event(&mut self.get_readers(key), link_key, event, now);
+            } else if let Some(key) = link.standbys.find_key(event.get_view()) {
+                self.handle_standby_event(key, link_key, &event);
             }
         }
         Some(link_key)
+    }
+
+    fn handle_standby_event(&mut self, key: ViewKey, link: LinkKey, event: &ViewEvent) {
+        match *event {
+            ViewEvent::StandbyOpened { lane, version, .. } => {
+                self.views.open_standby(&mut self.links, key, link, lane, version);
+                self.moves.request_immediate_review(key);
+            }
+            ViewEvent::Ended { .. } => {
+                self.views.close_standby(&mut self.links, key, link);
+                self.moves.request_retry(key);
+            }
+            // The event has crossed the demotion of its view.
+            _ => {}
+        }
     }
 
     /// Closes a link whose engine cannot be used, and tries the engine again later.
@@ -146,6 +165,9 @@ impl Engines {
 
     /// Closes the links whose frontiers belong to a log that has been replaced.
     pub fn close_links_with_context(&mut self, environment: &mut dyn Environment) {
+        for view in self.views.list_keys() {
+            self.views.close_other_standbys(&mut self.links, view, None);
+        }
         for key in self.links.list_keys() {
             if self.links[key].has_context() {
                 self.close_link(environment, key, CloseCause::Unneeded);
@@ -161,7 +183,11 @@ impl Engines {
 
     fn remove_link(&mut self, key: LinkKey, cause: CloseCause, now: Instant) {
         for view in self.links[key].views.list_sorted_keys() {
-            self.get_readers(view).reopen_view(None);
+            leave_failed_engine(self, view, now);
+        }
+        for view in self.links[key].standbys.list_sorted_keys() {
+            self.views.close_standby(&mut self.links, view, key);
+            self.moves.request_retry(view);
         }
         self.links.remove_link(key, cause, now, &mut self.woken_connections);
     }
@@ -175,19 +201,19 @@ impl Engines {
             }
         }
         move_slow_transfers(environment, self);
+        self.moves.handle_tick(now);
         self.links.finish_tick(environment);
     }
 
-    /// Routes views and sends requests. Returns a deadline while views are being moved.
-    pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+    /// Routes views and sends requests.
+    pub fn poll(&mut self, environment: &mut dyn Environment) {
         let mut moves = std::mem::take(&mut self.moves);
-        let deadline = moves.route_views(environment, self);
+        moves.route_views(environment, self);
         self.moves = moves;
         let fetch_count =
             self.views.send_fetches(environment, &mut self.links, self.config.max_fetches_in_flight.into());
         self.metrics.fetches.inc_by(fetch_count as u64);
         self.links.send_requests(environment);
-        deadline
     }
 
     /// Yields the connections that may be able to advance, possibly more than once each.
@@ -208,6 +234,9 @@ impl Engines {
     pub fn update_gauges(&self) {
         self.metrics.subscriptions.set(self.cursors.get_count() as i64);
         self.metrics.views.set(self.views.get_count() as i64);
+        let current_links =
+            self.links.iter_links().filter(|link| self.links.router.get_health(link.get_address()) < Health::Lagging);
+        self.metrics.standby_views.set(current_links.map(|link| link.standbys.protected_view_count as i64).sum());
         self.metrics.engine_links.set(self.links.iter_links().len() as i64);
         self.metrics
             .queued_fetches

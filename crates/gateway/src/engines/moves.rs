@@ -1,233 +1,240 @@
-//! Gives each view an opening on the engine that `Router` chooses, and moves it when that choice changes.
+//! Keeps each view's opening and standby on the engines that `Router` chooses.
 //!
-//! Views leave at once an engine that has stalled or cannot serve their partition, and follow every other change
-//! gradually. That includes an engine that only lags: the other replica has to read their rows from disk, which can take
-//! far longer than the lag.
+//! One rule serves failures, drains, scaling and recoveries. A view that is not on its route gets a standby there, and
+//! moves by a promotion once that standby is current. Its previous opening then is a standby, and a standby is closed only
+//! when its replacement is open.
 //!
-//! A view's connections wait while it fetches. So in a gradual move the view is opened on the new engine under a second
-//! id, as a *warm-up* whose events are dropped, and moves only once that is answered.
-//!
-//! An engine has no history before the version at which it loaded an input, and would have to read the log for a resume
-//! from there. So a view stays on its working engine until all its clients have reached that version.
+//! A view without a usable standby fetches again on another engine only if it has no result yet, or if its engine has
+//! stalled or cannot serve it. A lag is no reason: the other engine would read the rows from disk, which can take longer.
 //!
 //! A link can lag because of the bytes that its views need, and the lag then moves with them. So a view that has left one
-//! such link stays on the next until its clients are answered: every move would start its transfer again. Only a lag
-//! that begins later, or a drain, ends that.
+//! such link stays on the next while a transfer is in progress: every move would start that transfer again.
 //!
 //! An engine paces large events, so a slow link keeps its frontier current and counts as healthy. A view leaves it if its
 //! large event would take long there. The bottleneck may also be the gateway's own network, and a move then only repeats
-//! the transfer. So no view moves to a link that was recently slow too.
+//! the transfer. So no view leaves a working engine for a link that was recently slow.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
-use livejoin_protocol::view::{Availability, ViewId, ViewRequest};
+use livejoin_protocol::Address;
+use livejoin_protocol::view::Availability;
 
-use super::links::{Health, SlowTransfer};
-use super::views::View;
+use super::links::{Health, Scope, SlowTransfer};
+use super::views::StandbyState;
 use super::{Engines, LinkKey, ViewKey};
 
-/// A link has at most one window of moves in progress, which is this total divided by the number of engines. In a large
-/// cluster, many gateways share the queue of a restarted engine; in a small one, each has many views to move before a drain
-/// times out.
+/// A link has at most one window of standby fetches in flight, which is this total divided by the number of engines. In a
+/// large cluster, many gateways share the queue of a restarted engine; in a small one, each has many views to open.
 const WINDOW_TOTAL: usize = 384;
 const WINDOW_MIN: usize = 16;
-const STEP_INTERVAL: Duration = Duration::from_millis(2);
 
-/// After this time a move no longer counts toward the window, so that slow views do not block the others.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time between two attempts to open a standby that an engine has ended or cannot serve.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// After this time a view moves without an answer to its warm-up.
-const WARMUP_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// For this long after a load, views wait for their clients to reach its version.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// A link that begins to lag within this time of a view's move may do so because of that move.
-const TRANSFER_LAG_DELAY_MAX: Duration = Duration::from_secs(3);
-
-/// A transfer that starts within this period after a slow one never moves to the link of that one, however long it takes.
+/// A link counts as slow for this period after a slow transfer.
 const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
 
+/// The views to compare with their routes. A change of the routes reviews all views at once. A new view waits for a tick,
+/// so that standbys are opened in batches, and not at all for most one-shot queries.
 #[derive(Default)]
 pub(super) struct Moves {
-    /// Views that are on a working engine other than their route, and have no warm-up.
-    misplaced_views: VecDeque<ViewKey>,
-    /// A warm-up stays open until its view is answered on the same link, so that the engine does not drop the view between.
-    warmups: BTreeMap<ViewId, Warmup>,
-    next_step_at: Option<Instant>,
-}
-
-struct Warmup {
-    view: ViewKey,
-    link: LinkKey,
-    started_at: Instant,
-    is_answered: bool,
+    due_views: BTreeSet<ViewKey>,
+    next_tick_views: BTreeSet<ViewKey>,
+    next_retry_views: BTreeSet<ViewKey>,
+    next_retry_at: Option<Instant>,
 }
 
 impl Moves {
-    /// Handles an event of an id that no view has.
-    pub fn handle_event(&mut self, id: ViewId) {
-        if let Some(warmup) = self.warmups.get_mut(&id) {
-            warmup.is_answered = true;
+    pub fn request_immediate_review(&mut self, key: ViewKey) {
+        self.due_views.insert(key);
+    }
+
+    pub fn request_review(&mut self, key: ViewKey) {
+        self.next_tick_views.insert(key);
+    }
+
+    pub fn request_retry(&mut self, key: ViewKey) {
+        self.next_retry_views.insert(key);
+    }
+
+    pub fn handle_tick(&mut self, now: Instant) {
+        self.due_views.append(&mut self.next_tick_views);
+        if Some(now) >= self.next_retry_at {
+            self.next_retry_at = Some(now + RETRY_INTERVAL);
+            self.due_views.append(&mut self.next_retry_views);
         }
     }
 
-    /// Returns a deadline while moves remain.
-    pub fn route_views(&mut self, environment: &mut dyn Environment, engines: &mut Engines) -> Option<Instant> {
-        let now = environment.get_time();
+    pub fn route_views(&mut self, environment: &mut dyn Environment, engines: &mut Engines) {
         if engines.links.router.take_change_flag() {
-            self.review_routes(engines, now);
+            self.due_views.clear();
+            engines.views.list_keys().into_iter().for_each(|key| self.review_view(environment, engines, key));
         }
-        if self.has_work() && Some(now) >= self.next_step_at {
-            self.warmups.retain(|&id, warmup| advance_warmup(engines, id, warmup, now));
-            self.start_moves(environment, engines);
-            self.next_step_at = Some(now + STEP_INTERVAL);
+        while let Some(key) = self.due_views.pop_first() {
+            self.review_view(environment, engines, key);
         }
-        // `review_routes` requests a route again for a view that gets none here.
+        // The next change of the routes requests a route again for a view that gets none here.
         while let Some(key) = engines.views.pop_unrouted_view() {
             if let Some(address) = engines.links.router.get_route(engines.views[key].get_spec()).cloned() {
                 let link = engines.links.get_or_open_link(environment, &address);
                 engines.views.open_view(&mut engines.links, key, link);
             }
         }
-        self.next_step_at.filter(|_| self.has_work())
-    }
-
-    fn has_work(&self) -> bool {
-        !self.misplaced_views.is_empty() || !self.warmups.is_empty()
-    }
-
-    /// Compares every view with its route. Runs once per change of the routes.
-    fn review_routes(&mut self, engines: &mut Engines, now: Instant) {
-        self.misplaced_views.clear();
-        for key in engines.views.list_keys() {
-            let Some(link) = engines.views[key].get_link() else {
-                engines.views.request_route(key);
-                continue;
-            };
-            let spec = engines.views[key].get_spec();
-            let Some(route) = engines.links.find_other_route(spec, link) else { continue };
-            let router = &engines.links.router;
-            let is_stalled = engines.links.get_engine_health(link) >= Health::Stalled;
-            if router.get_health(&route) >= if is_stalled { Health::Stalled } else { Health::Lagging } {
-                continue;
-            }
-            if is_stalled
-                || (router.get_availability(engines.links[link].get_address(), spec) == Availability::Unavailable
-                    && router.get_availability(&route, spec) == Availability::Current)
-            {
-                move_view(engines, key, now);
-            } else {
-                self.misplaced_views.push_back(key);
-            }
-        }
-    }
-
-    fn count_recent_warmups(&self, link: LinkKey, now: Instant) -> usize {
-        let newest_first = self.warmups.values().rev();
-        let recent_warmups = newest_first.take_while(|warmup| now < warmup.started_at + ADMISSION_TIMEOUT);
-        recent_warmups.filter(|warmup| warmup.link == link).count()
-    }
-
-    /// Starts moves only to a link that is established and has no backlog.
-    fn start_moves(&mut self, environment: &mut dyn Environment, engines: &mut Engines) {
-        let now = environment.get_time();
         let window = (WINDOW_TOTAL / engines.links.router.get_members().len().max(1)).max(WINDOW_MIN);
-        for _ in 0..window {
-            let Some(&key) = self.misplaced_views.back() else { return };
-            if let Some(view) = engines.views.find_view(key)
-                && let Some(source) = view.get_link()
-                && let Some(address) = engines.links.find_other_route(view.get_spec(), source)
-            {
-                let target = engines.links.get_or_open_link(environment, &address);
-                let link = &engines.links[target];
-                let started_count = self.count_recent_warmups(target, now).max(link.fetches.get_sent_count());
-                if !link.frontier.has_batch() || link.fetches.get_queued_count() > 0 || started_count >= window {
-                    return;
-                }
-                if is_repeating_transfer(engines, view, now) || should_defer_move(engines, view, source, target, now) {
-                    self.misplaced_views.rotate_right(1);
-                    continue;
-                }
-                self.start_move(environment, engines, key, target);
-            }
-            self.misplaced_views.pop_back();
+        engines.views.send_standby_fetches(environment, &mut engines.links, engines.log.context_version, window);
+    }
+
+    fn review_view(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey) {
+        let Some(view) = engines.views.find_view(key) else { return };
+        let Some(source) = view.get_link() else { return engines.views.request_route(key) };
+        match engines.links.find_other_route(view.get_spec(), source) {
+            Some(route) => self.move_to_route(environment, engines, key, source, &route),
+            None if view.get_head().is_some() => self.maintain_standby(environment, engines, key, source),
+            // Its first answer requests another review.
+            None => {}
         }
     }
 
-    fn start_move(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey, link: LinkKey) {
-        // The connections of a view without an answer are waiting already.
-        let Some(frontier) = engines.views[key].get_frontier(&engines.links) else {
-            return move_view(engines, key, environment.get_time());
-        };
-        let request_id = engines.views.allocate_id();
-        let id = ViewId(request_id);
+    fn move_to_route(
+        &mut self,
+        environment: &mut dyn Environment,
+        engines: &mut Engines,
+        key: ViewKey,
+        source: LinkKey,
+        route: &Address,
+    ) {
+        let now = environment.get_time();
+        let router = &engines.links.router;
+        let spec = engines.views[key].get_spec();
+        let route_health = router.get_health(route);
+        let is_stalled = engines.links.get_engine_health(source) >= Health::Stalled;
+        if route_health >= if is_stalled { Health::Stalled } else { Health::Lagging } {
+            return;
+        }
+        let has_source_failed = is_stalled
+            || (router.get_availability(engines.links[source].get_address(), spec) == Availability::Unavailable
+                && router.get_availability(route, spec) == Availability::Current);
+        let target = engines.links.get_or_open_link(environment, route);
         let view = &engines.views[key];
-        // An idle cursor's client holds the result at `frontier`, so the answer is usually empty.
-        let idle_cursor = view.get_cursors().iter().map(|&id| &engines.cursors[id]).find(|cursor| cursor.is_idle());
-        let resume = idle_cursor.and_then(|cursor| cursor.get_client_handle()).map(|handle| (handle, frontier));
-        let fetch = view.create_fetch(request_id, id, frontier.max(engines.log.context_version), resume);
-        environment.send_message(engines.links[link].get_id(), ViewRequest::Fetch(vec![fetch]).into());
-        engines.metrics.fetches.inc();
-        self.warmups.insert(id, Warmup { view: key, link, started_at: environment.get_time(), is_answered: false });
+        let has_moved = if has_source_failed {
+            leave_failed_engine(engines, key, now);
+            true
+        } else if view.get_head().is_none() {
+            let should_move = route_health == Health::Healthy && is_link_usable(engines, key, target, now);
+            if should_move {
+                engines.get_readers(key).reopen_view(None);
+            }
+            should_move
+        } else {
+            match view.find_standby(target).map(|standby| standby.state) {
+                None => return engines.views.request_standby(&mut engines.links, key, target),
+                Some(StandbyState::Requested) => return,
+                Some(StandbyState::Open { .. }) => {
+                    let is_ready =
+                        is_standby_current(engines, key, target) && is_link_usable(engines, key, target, now);
+                    // A lagging engine may never reach the first version of a new standby.
+                    if is_ready && engines.links.get_engine_health(source) >= Health::Lagging {
+                        promote_or_reopen_view(engines, key, Some(target), now);
+                        true
+                    } else {
+                        is_ready && engines.get_readers(key).promote_standby(target, now)
+                    }
+                }
+            }
+        };
+        if has_moved {
+            let is_congested = engines.links[source].progress.is_transferring(now)
+                && engines.links.get_engine_health(source) != Health::Healthy;
+            record_move(engines, key, is_congested);
+        }
+        self.request_review(key);
+    }
+
+    /// Gives a view that is on its route `source` a standby on its standby route, and then closes its other standbys.
+    fn maintain_standby(
+        &mut self,
+        environment: &mut dyn Environment,
+        Engines { links, views, .. }: &mut Engines,
+        key: ViewKey,
+        source: LinkKey,
+    ) {
+        views.close_standby(links, key, source);
+        let view = &views[key];
+        let Some(address) = links.router.get_standby_route(view.get_spec()).cloned() else {
+            return views.close_other_standbys(links, key, None);
+        };
+        // Both conditions end with a change of the routes. The second holds only while the view has no route.
+        if links.router.get_health(&address) >= Health::Lagging || address == *links[source].get_address() {
+            return;
+        }
+        let target = links.get_or_open_link(environment, &address);
+        match view.find_standby(target).map(|standby| standby.state) {
+            Some(StandbyState::Open { .. }) => views.close_other_standbys(links, key, Some(target)),
+            Some(StandbyState::Requested) => {}
+            None if !links[target].frontier.has_batch() => self.request_review(key),
+            None if links.router.get_availability(&address, view.get_spec()) == Availability::Current => {
+                views.request_standby(links, key, target);
+            }
+            None => self.request_retry(key),
+        }
     }
 }
 
-/// Moves the view if it is time to. Returns whether the warm-up stays open.
-fn advance_warmup(engines: &mut Engines, id: ViewId, warmup: &Warmup, now: Instant) -> bool {
-    if !engines.links.has_key(warmup.link) {
-        return false;
-    }
-    let is_expired = now >= warmup.started_at + WARMUP_TIMEOUT;
-    let view = engines.views.find_view(warmup.view).filter(|view| engines.links.is_route(view.get_spec(), warmup.link));
-    let opening = view.and_then(View::get_opening);
-    let is_on_old_link = opening.is_some_and(|opening| opening.get_link() != warmup.link);
-    let is_kept = !is_expired && (is_on_old_link || opening.is_some_and(|opening| opening.get_head().is_none()));
-    if !is_kept {
-        engines.links[warmup.link].close_view(id);
-    }
-    if is_on_old_link && (warmup.is_answered || is_expired) {
-        move_view(engines, warmup.view, now);
-    }
-    is_kept
-}
-
-/// Returns whether `view` has left a congested link, and a move would discard an answer that is arriving or unsent.
-fn is_repeating_transfer(engines: &Engines, view: &View, now: Instant) -> bool {
-    let (Some(opening), Some(moved_at)) = (view.get_opening(), view.get_congested_move_time()) else { return false };
-    let link = &engines.links[opening.get_link()];
-    if opening.get_head().is_none() {
-        return link.progress.is_transferring(now) || link.views.find_withheld_view(opening.get_id()).is_some();
-    }
-    // The view's other clients would wait for as long as one client does not take its answer.
-    let has_later_lag = link.progress.get_lag_start().is_some_and(|since| since >= moved_at + TRANSFER_LAG_DELAY_MAX);
-    !has_later_lag
-        && !engines.links.router.is_draining(link.get_address())
-        && view.get_cursors().iter().any(|&id| engines.cursors[id].has_unconsumed_answer())
-}
-
-/// Returns whether `source` can keep serving `view`, and some client would resume before the history of `target`.
-fn should_defer_move(engines: &Engines, view: &View, source: LinkKey, target: LinkKey, now: Instant) -> bool {
-    let Some(load) = engines.links[target].get_reported_load() else { return false };
-    let address = engines.links[source].get_address();
-    let router = &engines.links.router;
-    let find_resume_version = |&id| engines.cursors[id].find_resume_version(&engines.views, &engines.links);
-    now < load.reported_at + CATCH_UP_TIMEOUT
-        && router.get_health(address) < Health::Lagging
-        && router.get_availability(address, view.get_spec()) < Availability::Unavailable
-        && !router.is_draining(address)
-        && view.get_cursors().iter().filter_map(find_resume_version).any(|version| version < load.version)
-}
-
-fn move_view(engines: &mut Engines, key: ViewKey, now: Instant) {
-    let is_congested = engines.views[key].get_link().is_some_and(|link| {
-        engines.links[link].progress.is_transferring(now) && engines.links.get_engine_health(link) != Health::Healthy
-    });
-    engines.views.set_congested_move_time(key, is_congested.then_some(now));
+fn record_move(engines: &mut Engines, key: ViewKey, is_source_congested: bool) {
+    engines.views.record_move(key, is_source_congested);
     engines.metrics.moved_views.inc();
-    engines.get_readers(key).reopen_view(None);
+}
+
+/// Promotes a standby of the view on any engine that works. Otherwise its cursors fetch again on its route.
+pub(super) fn leave_failed_engine(engines: &mut Engines, key: ViewKey, now: Instant) {
+    promote_or_reopen_view(engines, key, find_standby_link(engines, key), now);
+}
+
+fn promote_or_reopen_view(engines: &mut Engines, key: ViewKey, target: Option<LinkKey>, now: Instant) {
+    if !target.is_some_and(|target| engines.get_readers(key).promote_standby(target, now)) {
+        engines.get_readers(key).reopen_view(None);
+    }
+}
+
+/// Returns the link of the view's healthiest open standby whose engine can serve it.
+fn find_standby_link(Engines { links, views, .. }: &Engines, key: ViewKey) -> Option<LinkKey> {
+    let view = &views[key];
+    let can_serve = |&link: &LinkKey| {
+        Some(link) != view.get_link()
+            && links.get_engine_health(link) < Health::Stalled
+            && links.router.get_availability(links[link].get_address(), view.get_spec()) < Availability::Unavailable
+    };
+    let standbys = view.get_standbys().iter().filter(|standby| standby.state != StandbyState::Requested);
+    standbys.map(|standby| standby.link).filter(can_serve).min_by_key(|&link| links.get_engine_health(link))
+}
+
+/// Returns whether the view's standby on `target` is open, and its lane has reached the frontier of the view or of the link.
+fn is_standby_current(Engines { links, views, .. }: &Engines, key: ViewKey, target: LinkKey) -> bool {
+    let view = &views[key];
+    let state = view.find_standby(target).map(|standby| standby.state);
+    let (Some(opening), Some(StandbyState::Open { lane, .. })) = (view.get_opening(), state) else { return false };
+    let frontier = &links[target].frontier;
+    let scope = Scope { lane, ..opening.get_scope(view.get_spec()) };
+    frontier.get_scope_frontier(Some(scope)) >= view.get_frontier(links).min(frontier.get_complete_version())
+}
+
+/// Returns whether the view may leave a working engine for `target`, without repeating a transfer.
+fn is_link_usable(engines: &Engines, key: ViewKey, target: LinkKey, now: Instant) -> bool {
+    let Engines { links, views, .. } = engines;
+    let Some(opening) = views[key].get_opening() else { return true };
+    let source = &links[opening.get_link()];
+    let is_transferring = (opening.get_head().is_none() && source.progress.is_transferring(now))
+        || source.views.find_withheld_view(opening.get_id()).is_some();
+    let is_optional = links.get_engine_health(opening.get_link()) < Health::Lagging
+        && !links.router.is_draining(source.get_address());
+    let would_repeat_transfer = is_transferring || (is_optional && is_link_slow(engines, target, now));
+    links[target].frontier.has_batch() && !(views[key].has_left_congested_link() && would_repeat_transfer)
+}
+
+fn is_link_slow(engines: &Engines, link: LinkKey, time: Instant) -> bool {
+    engines.links[link].progress.get_slow_transfer_time().is_some_and(|slow_at| time < slow_at + SLOW_LINK_PERIOD)
 }
 
 pub(super) fn move_slow_transfers(environment: &mut dyn Environment, engines: &mut Engines) {
@@ -237,17 +244,15 @@ pub(super) fn move_slow_transfers(environment: &mut dyn Environment, engines: &m
             engines.links.router.find_alternative(engines.views[key].get_spec(), engines.links[source].get_address());
         let Some(address) = alternative.cloned() else { continue };
         let target = engines.links.get_or_open_link(environment, &address);
-        let link = &engines.links[target];
-        if !link.frontier.has_batch()
-            || link.progress.get_slow_transfer_time().is_some_and(|time| started_at < time + SLOW_LINK_PERIOD)
-            || should_defer_move(engines, &engines.views[key], source, target, now)
-        {
+        if !engines.links[target].frontier.has_batch() || is_link_slow(engines, target, started_at) {
             continue;
         }
-        move_view(engines, key, now);
-        engines.views.set_congested_move_time(key, Some(now));
-        if engines.views.take_route_request(key) {
-            engines.views.open_view(&mut engines.links, key, target);
+        if !engines.get_readers(key).promote_standby(target, now) {
+            engines.get_readers(key).reopen_view(None);
+            if engines.views.take_route_request(key) {
+                engines.views.open_view(&mut engines.links, key, target);
+            }
         }
+        record_move(engines, key, true);
     }
 }

@@ -12,5 +12,6 @@ mod recovery;
 mod requests;
 mod slow_links;
 mod staleness;
+mod standbys;
 mod starvation;
 mod suspension;

@@ -31,7 +31,7 @@ fn complete_a_first_result_that_makes_each_of_its_links_lag() {
     for time_ms in 0..3 * TRANSFER_MS {
         // The link of the newest fetch completes no message for `TRANSFER_MS`.
         for link in cluster.network.links.values() {
-            if let Some(fetch) = link.fetches.iter().find(|fetch| fetch.request_id > request_id) {
+            if let Some(fetch) = link.fetches.iter().find(|fetch| !fetch.is_standby && fetch.request_id > request_id) {
                 request_id = fetch.request_id;
                 transfer_end_ms = time_ms + TRANSFER_MS;
                 let engines = cluster.engines.iter_mut().enumerate();
@@ -107,7 +107,7 @@ fn cancel_the_abandoned_fetch_of_a_view_that_stays_open() {
     cluster.unsubscribe_view(clients[1], 2);
     cluster.commit_change(0);
     cluster.run_for_ms(5);
-    assert!(cluster.network.links.values().all(|link| link.fetches.is_empty()));
+    assert!(cluster.network.links.values().all(|link| link.fetches.iter().all(|fetch| fetch.is_standby)));
     cluster.assert_current(clients[0]);
 }
 

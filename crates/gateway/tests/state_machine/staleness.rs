@@ -278,8 +278,9 @@ fn count_the_lag_from_before_a_failover() {
     for start_delay_ms in [0, 100] {
         let mut cluster = Cluster::start();
         let client = cluster.add_client(&[("items", 0)]);
-        cluster.run_for_ms(1000 + start_delay_ms);
+        // The standby is not open yet at the failover.
         cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(3)));
+        cluster.run_for_ms(1000 + start_delay_ms);
         let engine_index = cluster.find_engine(0);
         cluster.engines[engine_index].is_paused = true;
         commit_for_ms(&mut cluster, 0, 2300);

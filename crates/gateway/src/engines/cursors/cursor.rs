@@ -193,15 +193,6 @@ impl Cursor {
         }
     }
 
-    /// Returns the version from which the cursor would resume if its view moved now.
-    pub fn find_resume_version(&self, views: &ViewTable, links: &LinkSet) -> Option<Version> {
-        let (_, version) = self.start.resume.filter(|_| self.start.forced_reset.is_none())?;
-        match self.get_status(views, links) {
-            CursorStatus::Readable { upper, next_change: None, .. } if self.start.is_active => Some(upper),
-            _ => Some(version),
-        }
-    }
-
     /// Returns the unconsumed changes through `through`, and the kind of the first one if it is a fetch answer.
     pub fn read_changes<'a>(
         &'a self,

@@ -1,6 +1,7 @@
 //! The transitions that an event of a view causes for all its cursors.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::{FetchKind, ResetReason, ResultChange};
@@ -9,7 +10,7 @@ use super::compaction::Compactions;
 use super::cursor::{CursorState, Failure};
 use super::{CursorContext, CursorTable};
 use crate::engines::views::Delta;
-use crate::engines::{CursorId, ViewKey};
+use crate::engines::{CursorId, LinkKey, ViewKey};
 use crate::subjects::CHARGED_BYTES_MIN;
 
 /// The cursors of the view `key`.
@@ -100,6 +101,27 @@ impl ViewReaders<'_> {
                 }
             }
         }
+    }
+
+    /// Promotes the view's standby on `target`, and returns whether that was possible. The cursors stay attached.
+    pub fn promote_standby(&mut self, target: LinkKey, now: Instant) -> bool {
+        let CursorContext { views, links, woken_connections, metrics, .. } = &mut self.context;
+        let view = &views[self.key];
+        let Some(frontier) = view.get_frontier(links) else { return false };
+        let frontier = views.lower_below_gaps(std::iter::once(self.key), frontier);
+        let cursor_versions = view.get_cursors().iter().filter_map(|&id| self.table[id].get_attached_version());
+        let version = cursor_versions.fold(frontier, Version::max);
+        if !views.promote_standby(links, self.key, target, version, now) {
+            return false;
+        }
+        metrics.promotions.inc();
+        // An idle cursor and the wait of a connection both refer to the previous link.
+        for &id in views[self.key].get_cursors() {
+            let cursor = &mut self.table.cursors[id];
+            cursor.idle_link = None;
+            woken_connections.push(cursor.connection);
+        }
+        true
     }
 
     /// Closes the view on its link, and has its cursors fetch again wherever the view is routed next.

@@ -11,7 +11,9 @@ use super::frontier::LinkFrontier;
 use super::open_views::OpenViews;
 use super::progress::EngineProgress;
 use super::queue::FetchQueue;
+use super::standbys::LinkStandbys;
 use crate::ConnectionId;
+use crate::engines::ViewKey;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct LogVersion {
@@ -19,17 +21,10 @@ pub(super) struct LogVersion {
     pub version: Version,
 }
 
-/// An engine's newest report of an input that it could not serve before.
-#[derive(Clone, Copy)]
-pub struct ReportedLoad {
-    /// The highest frontier at `reported_at`, which estimates the start of the input's history from above.
-    pub version: Version,
-    pub reported_at: Instant,
-}
-
 pub struct Link {
     pub frontier: LinkFrontier,
     pub views: OpenViews,
+    pub standbys: LinkStandbys,
     pub fetches: FetchQueue,
     pub progress: EngineProgress,
     address: Address,
@@ -37,7 +32,8 @@ pub struct Link {
     health: LinkHealth,
     /// The version of the newest such context.
     context_version: Option<Version>,
-    reported_load: Option<ReportedLoad>,
+    /// As in the newest availability report.
+    pub(super) refuses_standbys: bool,
     /// When the link last had views or a lease.
     used_at: Instant,
     /// The version of the last `VerifyVersion`.
@@ -52,12 +48,13 @@ impl Link {
         Self {
             frontier: LinkFrontier::default(),
             views: OpenViews::default(),
+            standbys: LinkStandbys::default(),
             fetches: FetchQueue::default(),
             progress: EngineProgress::new(now),
             address: address.clone(),
             health: LinkHealth::new(id, LinkKind::ViewFeed, now),
             context_version: None,
-            reported_load: None,
+            refuses_standbys: false,
             used_at: now,
             verified_version: None,
         }
@@ -84,8 +81,8 @@ impl Link {
         self.context_version
     }
 
-    pub fn get_reported_load(&self) -> Option<ReportedLoad> {
-        self.reported_load
+    pub fn accepts_standbys(&self) -> bool {
+        self.has_context() && !self.refuses_standbys
     }
 
     pub(super) fn get_last_use_time(&self) -> Instant {
@@ -101,11 +98,6 @@ impl Link {
     pub(super) fn accept_context(&mut self, version: Version, now: Instant) {
         self.context_version = Some(version);
         self.health.record_message(now);
-    }
-
-    pub(super) fn record_load(&mut self, highest_frontier: Option<Version>, now: Instant) {
-        let version = highest_frontier.max(self.context_version);
-        self.reported_load = version.map(|version| ReportedLoad { version, reported_at: now });
     }
 
     pub(super) fn record_use(&mut self, now: Instant) {
@@ -132,6 +124,21 @@ impl Link {
         self.views.remove_view(id, self.has_context());
     }
 
+    pub fn close_standby(&mut self, id: ViewId) {
+        if self.standbys.remove_standby(id) {
+            self.close_view(id);
+        }
+    }
+
+    pub fn demote_view(&mut self, id: ViewId, key: ViewKey) {
+        self.views.remove_view(id, false);
+        self.standbys.add_demoted_view(id, key);
+    }
+
+    pub(super) fn is_unused(&self) -> bool {
+        self.views.get_count() == 0 && self.standbys.get_count() == 0
+    }
+
     pub(super) fn exclude_own_pause(&mut self, now: Instant) {
         self.health.exclude_own_pause(Duration::MAX, now);
         self.progress.exclude_own_pause(now);
@@ -145,7 +152,8 @@ impl Link {
         }
         self.fetches.expire_fetches(now);
         self.frontier.repeat_log_advance();
-        if self.views.get_count() > 0 {
+        self.standbys.expire_fetches(now);
+        if !self.is_unused() {
             self.used_at = now;
         }
     }
@@ -164,6 +172,7 @@ impl Link {
             send_request(ViewRequest::VerifyVersion { log_tag, version });
         }
         self.views.send_requests(&mut send_request);
+        self.standbys.send_requests(&mut send_request);
         self.frontier.send_requests(send_request);
     }
 }

@@ -8,6 +8,7 @@ mod progress;
 mod queue;
 mod router;
 mod spread;
+mod standbys;
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -36,6 +37,13 @@ use crate::{ConnectionId, GatewayMetrics};
 
 /// How long an engine has to be healthy before its views return.
 const RECOVERY_PERIOD: Duration = LAG_TIMEOUT.saturating_mul(2);
+
+/// An engine is lagging after this silence. A false detection costs only promotions, so this is just above a heartbeat.
+const SILENCE_MAX: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(100));
+
+/// It is also lagging after it has been behind another engine for this long. The frontier of an engine with idle inputs
+/// advances only with the heartbeats of its log feed.
+const FRONTIER_LAG_MAX: Duration = SILENCE_MAX.saturating_add(livejoin_protocol::reader::HEARTBEAT_INTERVAL);
 
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -66,7 +74,10 @@ pub struct Wait {
 /// What one tick expects of every link, because another link has achieved it.
 #[derive(Clone, Copy)]
 pub(super) struct ExpectedProgress {
+    /// The highest frontier `LAG_TIMEOUT` ago.
     frontier: Option<Version>,
+    /// The highest frontier `FRONTIER_LAG_MAX` ago.
+    recent_frontier: Option<Version>,
     is_log_followed: bool,
 }
 
@@ -130,10 +141,6 @@ impl LinkSet {
         self.keys_by_id.get(&id).copied()
     }
 
-    pub(super) fn has_key(&self, key: LinkKey) -> bool {
-        self.links.contains_key(key)
-    }
-
     pub(super) fn list_keys(&self) -> Vec<LinkKey> {
         self.links.keys().collect()
     }
@@ -148,10 +155,6 @@ impl LinkSet {
 
     pub(super) fn get_engine_health(&self, key: LinkKey) -> Health {
         self.router.get_health(self.links[key].get_address())
-    }
-
-    pub(super) fn is_route(&mut self, view: &ViewSpec, key: LinkKey) -> bool {
-        self.router.get_route(view) == Some(self.links[key].get_address())
     }
 
     /// Returns the route of `view`, unless it has none or that is the engine of `key`.
@@ -201,6 +204,7 @@ impl LinkSet {
                 "frontier": link.frontier.get_complete_version(),
                 "exception_count": link.frontier.get_exception_count(),
                 "view_count": link.views.get_count(),
+                "standby_count": link.standbys.get_count(),
                 "queued_fetch_count": link.fetches.get_queued_count(),
             })
         };
@@ -218,12 +222,9 @@ impl LinkSet {
         self.highest_version = Some(LogVersion { log_tag, version });
     }
 
-    pub fn handle_availability_report(&mut self, id: LinkId, report: AvailabilityReport, now: Instant) {
+    pub fn handle_availability_report(&mut self, id: LinkId, report: AvailabilityReport) {
         let Some(key) = self.find_key(id) else { return };
-        if self.router.has_new_input(self.links[key].get_address(), &report) {
-            let highest_frontier = self.get_highest_frontier();
-            self.links[key].record_load(highest_frontier, now);
-        }
+        self.links[key].refuses_standbys = report.refuses_standbys;
         self.router.set_report(self.links[key].get_address(), report);
     }
 
@@ -313,7 +314,7 @@ impl LinkSet {
         woken_connections: &mut Vec<ConnectionId>,
     ) {
         let link = self.links.remove(key).expect("the link exists");
-        assert_eq!(link.views.get_count(), 0, "the link to {} still has views", link.get_address());
+        assert!(link.is_unused(), "the link to {} still has views", link.get_address());
         self.keys_by_id.remove(&link.get_id());
         self.router.remove_report(link.get_address());
         let version = link.frontier.get_complete_version().max(link.get_context_version());
@@ -337,7 +338,10 @@ impl LinkSet {
     pub(super) fn start_tick(&mut self, environment: &dyn Environment) -> ExpectedProgress {
         let now = environment.get_time();
         self.links.values_mut().for_each(|link| link.handle_tick(environment));
-        ExpectedProgress { frontier: self.record_highest_frontier(now), is_log_followed: self.is_log_followed(now) }
+        let frontier = self.record_highest_frontier(now);
+        let recent_entry = self.recent_frontiers.iter().rfind(|(time, _)| now >= *time + FRONTIER_LAG_MAX);
+        let recent_frontier = recent_entry.and_then(|(_, frontier)| *frontier);
+        ExpectedProgress { frontier, recent_frontier, is_log_followed: self.is_log_followed(now) }
     }
 
     /// Returns the highest frontier that any link had at least `LAG_TIMEOUT` ago.
@@ -355,17 +359,20 @@ impl LinkSet {
         let link = &mut self.links[key];
         let address = link.get_address().clone();
         let status = link.get_health().get_status(now);
-        let is_lagging = status >= LinkStatus::Overdue
+        let is_overdue = status >= LinkStatus::Overdue
             || (expected.is_log_followed && link.progress.is_log_report_overdue(now))
             || (link.frontier.has_batch() && link.frontier.get_complete_version() < expected.frontier);
-        link.progress.record_lag(is_lagging, now);
+        let is_lagging = link.frontier.has_batch()
+            && (link.get_health().get_silence(now) >= SILENCE_MAX
+                || link.frontier.get_complete_version() < expected.recent_frontier);
         if status == LinkStatus::Expired {
             return Some(CloseCause::Failure);
         } else if status == LinkStatus::Overdue && !link.has_context() {
             self.set_health(&address, Health::Down, now);
-        } else if is_lagging {
-            let health = if link.progress.is_advancing(now) { Health::Lagging } else { Health::Stalled };
-            self.set_health(&address, health, now);
+        } else if is_overdue && !link.progress.is_advancing(now) {
+            self.set_health(&address, Health::Stalled, now);
+        } else if is_overdue || is_lagging {
+            self.set_health(&address, Health::Lagging, now);
         } else if let Some(failed_at) = self.router.get_failure_time(&address) {
             if link.frontier.has_batch() {
                 let health = if now >= failed_at + RECOVERY_PERIOD { Health::Healthy } else { Health::Recovering };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::LinkKind;
 
-/// An engine is unhealthy once it has been behind another one for as long as its link may be silent.
+/// An engine is stalled once its frontier has stayed behind another one for as long as its link may be silent.
 pub(super) const LAG_TIMEOUT: Duration = LinkKind::ViewFeed.get_overdue_timeout();
 
 /// What the engine has reported about its contact with the log.
@@ -26,8 +26,6 @@ pub struct EngineProgress {
     advanced_at: Instant,
     /// When bytes of an incomplete message or batch last arrived.
     partial_receive_time: Option<Instant>,
-    /// Since when every tick has found the link behind or silent.
-    lagging_since: Option<Instant>,
     /// When a tick last found a slow transfer of chunks.
     slow_transfer_at: Option<Instant>,
 }
@@ -39,7 +37,6 @@ impl EngineProgress {
             followed_log_at: opened_at,
             advanced_at: opened_at,
             partial_receive_time: None,
-            lagging_since: None,
             slow_transfer_at: None,
         }
     }
@@ -62,10 +59,6 @@ impl EngineProgress {
         if self.is_following_log() {
             self.followed_log_at = self.followed_log_at.max(time);
         }
-    }
-
-    pub(super) fn record_lag(&mut self, is_lagging: bool, now: Instant) {
-        self.lagging_since = is_lagging.then(|| self.lagging_since.unwrap_or(now));
     }
 
     pub(super) fn record_slow_transfer(&mut self, now: Instant) {
@@ -96,10 +89,6 @@ impl EngineProgress {
 
     pub(super) fn is_advancing(&self, now: Instant) -> bool {
         now < self.advanced_at + LAG_TIMEOUT || self.is_transferring(now)
-    }
-
-    pub fn get_lag_start(&self) -> Option<Instant> {
-        self.lagging_since
     }
 
     pub fn get_slow_transfer_time(&self) -> Option<Instant> {

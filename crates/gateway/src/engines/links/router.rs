@@ -27,7 +27,7 @@ pub enum Health {
     /// Also an engine that has not been tried.
     Healthy,
     Recovering,
-    /// The link is behind, but its frontier advances or a batch is arriving.
+    /// The link is briefly silent or behind; or for longer, while its frontier advances or a batch is arriving.
     Lagging,
     /// The link is open, and silent or behind, and its frontier does not advance.
     Stalled,
@@ -58,6 +58,8 @@ pub struct Router {
     impaired_queries: BTreeSet<u64>,
     spreads: Spreads,
     routes: FxHashMap<RouteKey, Option<Address>>,
+    /// The engines for the standbys of `routes`.
+    standby_routes: FxHashMap<RouteKey, Option<Address>>,
     have_routes_changed: bool,
 }
 
@@ -115,14 +117,6 @@ impl Router {
         find_availability(self.reports.get(address), self.get_route_key(view))
     }
 
-    /// Returns whether `report` may offer an input that was unavailable in the previous report from `address`.
-    pub fn has_new_input(&self, address: &Address, report: &AvailabilityReport) -> bool {
-        self.reports.get(address).is_none_or(|previous| {
-            report.partitions.keys().any(|partition| !previous.partitions.contains_key(partition))
-                || previous.queries.values().any(|availability| *availability == Availability::Unavailable)
-        })
-    }
-
     /// Recomputes only the routes whose availability has changed.
     pub fn set_report(&mut self, address: &Address, report: AvailabilityReport) {
         let previous = self.reports.remove(address);
@@ -139,6 +133,7 @@ impl Router {
             let route = self.choose_route(key);
             self.have_routes_changed |= self.routes.get(&key) != Some(&route);
             self.routes.insert(key, route);
+            self.standby_routes.remove(&key);
         }
     }
 
@@ -154,6 +149,30 @@ impl Router {
             self.routes.insert(key, self.choose_route(key));
         }
         self.routes[&key].as_ref()
+    }
+
+    /// Returns the engine for the view's standby: the next choice after its route, whether or not that engine works.
+    pub fn get_standby_route(&mut self, view: &ViewSpec) -> Option<&Address> {
+        let key = self.get_route_key(view);
+        if !self.standby_routes.contains_key(&key) {
+            let route = self.get_route(view).cloned();
+            let standby_route = self.choose_standby_route(key, route.as_ref());
+            self.standby_routes.insert(key, standby_route);
+        }
+        self.standby_routes[&key].as_ref()
+    }
+
+    fn choose_standby_route(&self, key: RouteKey, route: Option<&Address>) -> Option<Address> {
+        let mut engines = match key.bucket {
+            Some(bucket) => self.spreads.rank_engines(&self.placement, key.partition, bucket),
+            None => self.placement.get_replicas(key.partition).collect(),
+        };
+        let serving_engine = engines.extract_if(.., |engine| Some(&engine.address) == route).next();
+        let get_rank = |engine: &&Member| {
+            let shared_domains = serving_engine.map(|it| (it.zone == engine.zone, it.machine == engine.machine));
+            (self.get_health(&engine.address) == Health::Down, shared_domains)
+        };
+        engines.into_iter().min_by_key(get_rank).map(|engine| engine.address.clone())
     }
 
     /// Returns a healthy replica other than `excluded`, which is not draining and is current for the view.
@@ -230,6 +249,7 @@ impl Router {
 
     fn invalidate_routes(&mut self) {
         self.routes.clear();
+        self.standby_routes.clear();
         self.have_routes_changed = true;
     }
 }

@@ -18,7 +18,7 @@ pub struct FetchRequest {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FetchState {
-    /// Its view has no link.
+    /// Its view has no link, or awaits a promotion.
     Unrouted,
     /// In the `FetchQueue` of that link.
     Queued,
@@ -88,6 +88,14 @@ impl ViewFetches {
         for fetch in self.0.iter_mut().rev().take_while(|fetch| fetch.state == FetchState::Unrouted) {
             fetch.state = FetchState::Queued;
             push_fetch(fetch);
+        }
+    }
+
+    /// Passes the request id of each fetch to `remove_fetch`.
+    pub fn become_unrouted(&mut self, mut remove_fetch: impl FnMut(u64)) {
+        for fetch in &mut self.0 {
+            fetch.state = FetchState::Unrouted;
+            remove_fetch(fetch.request_id);
         }
     }
 

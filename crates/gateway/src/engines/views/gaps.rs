@@ -32,6 +32,10 @@ impl Gaps {
         self.0.push_back(gap);
     }
 
+    pub fn remove_gaps_above(&mut self, version: Version) {
+        self.0.truncate(self.0.partition_point(|gap| gap.version <= version));
+    }
+
     pub fn find_gap(&self, version: Version) -> Option<Gap> {
         let index = self.0.partition_point(|gap| gap.version <= version);
         self.0.get(index).copied().filter(|gap| gap.previous < version)

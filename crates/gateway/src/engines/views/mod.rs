@@ -1,14 +1,14 @@
-//! The views: one per query and parameter values, with its opening, its fetches and its deltas. A cursor is only an id here.
+//! The views: one per query and parameter values, with its opening, standbys, fetches and deltas. A cursor is only an id here.
 
 mod deltas;
 mod fetches;
 mod gaps;
 mod opening;
+mod standbys;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
-use std::time::Instant;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
@@ -22,6 +22,8 @@ use self::fetches::{PendingFetch, ViewFetches};
 pub use self::gaps::Gap;
 use self::opening::Opening;
 pub use self::opening::{Answer, Head};
+pub use self::standbys::StandbyState;
+use self::standbys::Standbys;
 use super::links::{LinkSet, QueuedFetch};
 use super::{CursorId, LinkKey, ViewKey};
 use crate::account::Account;
@@ -33,11 +35,12 @@ pub struct View {
     tenant: Arc<str>,
     /// The opening that answers `fetches` and supplies `deltas`.
     opening: Option<Opening>,
+    standbys: Standbys,
     deltas: DeltaBuffer,
     cursors: Vec<CursorId>,
     fetches: ViewFetches,
-    /// The time of its latest move, if that was from a link that lagged while it delivered bytes.
-    left_congested_link_at: Option<Instant>,
+    /// Whether its latest move was from a link that lagged while it delivered bytes.
+    has_left_congested_link: bool,
 }
 
 impl View {
@@ -70,11 +73,11 @@ impl View {
         &self.cursors
     }
 
-    pub fn get_congested_move_time(&self) -> Option<Instant> {
-        self.left_congested_link_at
+    pub fn has_left_congested_link(&self) -> bool {
+        self.has_left_congested_link
     }
 
-    pub fn create_fetch(
+    fn create_fetch(
         &self,
         request_id: u64,
         id: ViewId,
@@ -136,7 +139,7 @@ impl ViewTable {
         self.views.keys().collect()
     }
 
-    pub fn allocate_id(&mut self) -> u64 {
+    fn allocate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }
@@ -148,10 +151,11 @@ impl ViewTable {
                 spec: spec.clone(),
                 tenant: tenant.clone(),
                 opening: None,
+                standbys: Standbys::new(),
                 deltas: DeltaBuffer::default(),
                 cursors: Vec::with_capacity(1),
                 fetches: ViewFetches::default(),
-                left_congested_link_at: None,
+                has_left_congested_link: false,
             })
         })
     }
@@ -168,6 +172,7 @@ impl ViewTable {
             return cursors.get(index).copied();
         }
         self.close_view(links, key);
+        self.close_other_standbys(links, key, None);
         self.unrouted_views.remove(&key);
         let view = self.views.remove(key).expect("a cursor's view exists");
         self.keys_by_spec.remove(&view.spec);
@@ -206,8 +211,8 @@ impl ViewTable {
         self.views[key].opening.as_mut().expect("a link lists only open views")
     }
 
-    pub fn set_congested_move_time(&mut self, key: ViewKey, time: Option<Instant>) {
-        self.views[key].left_congested_link_at = time;
+    pub fn record_move(&mut self, key: ViewKey, is_source_congested: bool) {
+        self.views[key].has_left_congested_link = is_source_congested;
     }
 
     /// Requests a fetch for `cursor`, or adds it to an equivalent one. Returns the request id.
@@ -224,6 +229,10 @@ impl ViewTable {
     fn queue_fetches(&mut self, links: &mut LinkSet, key: ViewKey) {
         let view = &mut self.views[key];
         let Some(link) = view.get_link() else { return self.request_route(key) };
+        // An answer could precede the events that the promotion replays.
+        if view.opening.as_ref().is_some_and(|opening| opening.get_promotion_id().is_some()) {
+            return;
+        }
         view.fetches.become_queued(|fetch| {
             let FetchRequest { resume, connection_version, .. } = fetch.request;
             let queued_fetch =

@@ -1,9 +1,9 @@
-//! The state of a view on one engine. It depends on no cursor and no other opening of the view.
+//! The state of a view on the engine that serves it. It depends on no cursor.
 
 use std::sync::Arc;
 
 use livejoin_progress::Version;
-use livejoin_protocol::view::{FetchKind, Lane, ResultChange, ViewId};
+use livejoin_protocol::view::{FetchKind, Lane, Promotion, ResultChange, ViewId};
 
 use super::gaps::{Gap, Gaps};
 use crate::account::Charge;
@@ -41,9 +41,10 @@ enum OpeningState {
 struct LiveOpening {
     head: Head,
     lane: Lane,
-    /// The index of the link's batch that held the first answer. Earlier frontiers do not hold for the view.
+    /// The index of the link's batch with the first answer or `Promoted`. Earlier frontiers do not hold for the view.
     first_batch_index: u64,
-    /// Replicas skip different versions.
+    /// The request id of an unanswered promotion. Meanwhile the link withholds the view at `head`.
+    promotion_id: Option<u64>,
     gaps: Option<Box<Gaps>>,
     /// The whole result at `head`, if `GatewayConfig::cache_results` is set and no delta has followed it.
     cached_result: Option<Arc<Answer>>,
@@ -89,14 +90,24 @@ impl Opening {
         self.find_live()?.gaps.as_ref()?.find_gap(version)
     }
 
+    pub fn get_promotion_id(&self) -> Option<u64> {
+        self.find_live()?.promotion_id
+    }
+
+    pub(super) fn get_lane(&self) -> Lane {
+        self.find_live().map_or(0, |live| live.lane)
+    }
+
     pub fn get_scope(&self, spec: &ViewSpec) -> Scope {
-        let lane = self.find_live().map_or(0, |live| live.lane);
+        let lane = self.get_lane();
         Scope { query_fingerprint: spec.query_fingerprint, partition: spec.partition, lane }
     }
 
     /// Returns whether a batch has ended since the first answer, so that the frontiers of the link apply.
     pub fn is_covered(&self, links: &LinkSet) -> bool {
-        self.find_live().is_some_and(|live| live.first_batch_index < links[self.link].frontier.get_batch_count())
+        self.find_live().is_some_and(|live| {
+            live.promotion_id.is_none() && live.first_batch_index < links[self.link].frontier.get_batch_count()
+        })
     }
 
     /// Returns the version through which every delta has arrived, or `None` without an answer.
@@ -117,7 +128,14 @@ impl Opening {
             return self.set_head(head);
         }
         let first_batch_index = links[self.link].frontier.get_batch_count();
-        self.state = OpeningState::Live(LiveOpening { head, lane, first_batch_index, gaps: None, cached_result: None });
+        self.state = OpeningState::Live(LiveOpening {
+            head,
+            lane,
+            first_batch_index,
+            promotion_id: None,
+            gaps: None,
+            cached_result: None,
+        });
     }
 
     /// Like the following methods, panics without an answer.
@@ -125,6 +143,25 @@ impl Opening {
         let live = self.get_live_mut();
         live.cached_result.take_if(|answer| answer.change.handle.checksum != head.checksum);
         live.head = head;
+    }
+
+    pub(super) fn become_promoting(&mut self, link: LinkKey, lane: Lane, promotion: Promotion) {
+        self.link = link;
+        self.id = promotion.view;
+        let live = self.get_live_mut();
+        live.lane = lane;
+        live.head.version = promotion.version;
+        live.promotion_id = Some(promotion.request_id);
+        // Replicas skip different versions. A cursor that is behind still needs the earlier gaps.
+        live.gaps.iter_mut().for_each(|gaps| gaps.remove_gaps_above(promotion.version));
+    }
+
+    pub(super) fn finish_promotion(&mut self, links: &mut LinkSet) {
+        let link = &mut links[self.link];
+        link.views.release_view(self.id);
+        let live = self.get_live_mut();
+        live.promotion_id = None;
+        live.first_batch_index = link.frontier.get_batch_count();
     }
 
     pub(super) fn set_cached_result(&mut self, answer: Answer) {

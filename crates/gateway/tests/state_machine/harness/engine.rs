@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::view::{
-    Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, ResetReason, ViewEvent,
-    ViewId, ViewRequest, ViewResponse,
+    Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, Promotion, ResetReason,
+    ViewEvent, ViewId, ViewRequest, ViewResponse,
 };
 use livejoin_sql::Query;
 
@@ -42,6 +42,16 @@ struct View {
     query: Arc<Query>,
     list_id: i64,
     record_index: usize,
+    /// All its deltas and `Emptied` events, for promotions.
+    history: Vec<(Version, ViewEvent)>,
+    is_standby: bool,
+}
+
+impl View {
+    fn add_event(&mut self, version: Version, event: ViewEvent, sent_events: &mut Vec<ViewEvent>) {
+        sent_events.extend((!self.is_standby).then(|| event.clone()));
+        self.history.push((version, event));
+    }
 }
 
 #[derive(Default)]
@@ -57,6 +67,7 @@ pub struct Link {
     /// Events to send in the next batch, before the others.
     events: Vec<ViewEvent>,
     views: BTreeMap<ViewId, View>,
+    promotions: Vec<Promotion>,
     awaited_versions: BTreeSet<Version>,
     is_streaming: bool,
     probes: PendingProbes<Instant>,
@@ -90,11 +101,15 @@ impl Link {
     }
 
     pub fn get_view_count(&self) -> usize {
-        self.views.len()
+        self.views.len() - self.get_standby_count()
+    }
+
+    pub fn get_standby_count(&self) -> usize {
+        self.views.values().filter(|view| view.is_standby).count()
     }
 
     pub fn has_list(&self, list_id: i64) -> bool {
-        self.views.values().any(|view| view.list_id == list_id)
+        self.views.values().any(|view| view.list_id == list_id && !view.is_standby)
     }
 
     pub fn end_views(&mut self, query_name: &str, list_id: i64, cause: &EndCause) {
@@ -126,8 +141,9 @@ impl Link {
     }
 
     pub fn report_empty_result(&mut self, query_name: &str, version: Version) {
-        let views = self.views.iter().filter(|(_, view)| view.query.name == query_name);
-        self.events.extend(views.map(|(&view, _)| ViewEvent::Emptied { view, version }));
+        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.query.name == query_name) {
+            view.add_event(version, ViewEvent::Emptied { view: id, version }, &mut self.events);
+        }
     }
 
     pub fn serve_requests(
@@ -159,6 +175,7 @@ impl Link {
             responses.extend(self.probes.take_attestation(version, observed_at).map(ViewResponse::Attestation));
         }
         self.advance_views(engine, log);
+        self.answer_promotions(log);
         self.answer_fetches(engine, log, now);
         let exceptions = engine.list_exceptions(log);
         let reached_count = self.awaited_versions.extract_if(..=record.version, |_| true).count();
@@ -187,7 +204,12 @@ impl Link {
         for request in std::mem::take(&mut self.requests) {
             match request {
                 ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
-                ViewRequest::Promote(_) | ViewRequest::Demote(_) => {}
+                ViewRequest::Promote(promotions) => self.promotions.extend(promotions),
+                ViewRequest::Demote(views) => {
+                    self.views.iter_mut().for_each(|(id, view)| view.is_standby |= views.contains(id));
+                    self.fetches.retain(|fetch| !views.contains(&fetch.view));
+                    self.promotions.retain(|promotion| !views.contains(&promotion.view));
+                }
                 ViewRequest::Probe(probe) => self.probes.add_probe(probe, now),
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Cancel(ids) => self.fetches.retain(|it| !ids.contains(&(it.view, it.request_id))),
@@ -217,18 +239,38 @@ impl Link {
                 if old_rows != new_rows && old.version.timeline != new.version.timeline && engine.reloads_at_fork {
                     cause = Some(EndCause::Invalidated);
                 } else if old_rows != new_rows {
-                    self.events.push(ViewEvent::Delta {
+                    let delta = ViewEvent::Delta {
                         commit_unix_time_us: 0,
                         view: id,
                         version: new.version,
                         previous_checksum: log.compute_handle(&view.query, view.list_id, old_rows).checksum,
                         change: log.encode_change(&view.query, view.list_id, old_rows, new_rows),
-                    });
+                    };
+                    view.add_event(new.version, delta, &mut self.events);
                 }
             }
             let Some(cause) = cause else { return true };
             self.fetches.retain(|fetch| fetch.view != id);
             self.events.push(ViewEvent::Ended { view: id, cause });
+            false
+        });
+    }
+
+    fn answer_promotions(&mut self, log: &Log) {
+        self.promotions.retain(|&Promotion { request_id, view: id, version, checksum }| {
+            let Some(view) = self.views.get_mut(&id) else { return false };
+            if log.records[view.record_index].version < version {
+                return true;
+            }
+            let rows = log.find_record(version).get_rows(&view.query.name, view.list_id);
+            if log.compute_handle(&view.query, view.list_id, rows).checksum == checksum {
+                view.is_standby = false;
+                self.events.push(ViewEvent::Promoted { view: id, request_id });
+                self.events.extend(view.history.iter().filter(|entry| entry.0 > version).map(|entry| entry.1.clone()));
+            } else {
+                self.views.remove(&id);
+                self.events.push(ViewEvent::Ended { view: id, cause: EndCause::Invalidated });
+            }
             false
         });
     }
@@ -257,8 +299,13 @@ impl Link {
                 self.events.push(ViewEvent::Ended { view: fetch.view, cause });
                 return false;
             }
-            let create_view =
-                || View { query: query.clone(), list_id, record_index: engine.get_complete_index(list_id) };
+            let create_view = || View {
+                query: query.clone(),
+                list_id,
+                record_index: engine.get_complete_index(list_id),
+                history: Vec::new(),
+                is_standby: fetch.is_standby,
+            };
             let record_index = self.views.get(&fetch.view).map_or(create_view().record_index, |view| view.record_index);
             let record = &log.records[record_index];
             let (kind, old_rows) = judge_resume(log, record_index, query, list_id, fetch);
@@ -268,6 +315,10 @@ impl Link {
                 return true;
             }
             self.views.entry(fetch.view).or_insert_with(create_view);
+            if fetch.is_standby {
+                self.events.push(ViewEvent::StandbyOpened { view: fetch.view, lane: 0, version: record.version });
+                return false;
+            }
             let change = log.encode_change(query, list_id, old_rows, record.get_rows(&query.name, list_id));
             let (view, request_id) = (fetch.view, fetch.request_id);
             self.events.push(ViewEvent::Fetched { lane: 0, view, request_id, version: record.version, kind, change });

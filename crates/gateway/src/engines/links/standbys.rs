@@ -1,0 +1,92 @@
+//! The standby views of one link, and the requests that open, promote and demote them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use livejoin_protocol::view::{Promotion, ViewId, ViewRequest};
+use rustc_hash::FxHashMap;
+
+use crate::engines::ViewKey;
+
+/// After this time a fetch no longer counts as in flight, so that slow views do not block the others.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct LinkStandbys {
+    /// The views whose first open standby is on this link.
+    pub protected_view_count: usize,
+    keys: FxHashMap<ViewId, ViewKey>,
+    /// The standbys whose fetch is not sent yet.
+    queued_ids: BTreeSet<ViewId>,
+    /// The time at which each fetch in flight was sent.
+    sent_times: BTreeMap<ViewId, Instant>,
+    /// The requests since the last `send_requests`. A view that is in both was demoted first.
+    demotions: Vec<ViewId>,
+    promotions: BTreeMap<ViewId, Promotion>,
+}
+
+impl LinkStandbys {
+    pub fn get_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn find_key(&self, id: ViewId) -> Option<ViewKey> {
+        self.keys.get(&id).copied()
+    }
+
+    pub fn list_sorted_keys(&self) -> Vec<ViewKey> {
+        let mut keys = Vec::from_iter(self.keys.values().copied());
+        keys.sort_unstable();
+        keys
+    }
+
+    pub fn queue_standby(&mut self, id: ViewId, key: ViewKey) {
+        self.keys.insert(id, key);
+        self.queued_ids.insert(id);
+    }
+
+    /// Returns the next standby to fetch, unless `in_flight_count_max` fetches are in flight.
+    pub fn send_fetch(&mut self, in_flight_count_max: usize, now: Instant) -> Option<(ViewId, ViewKey)> {
+        if self.sent_times.len() >= in_flight_count_max {
+            return None;
+        }
+        let id = self.queued_ids.pop_first()?;
+        self.sent_times.insert(id, now);
+        Some((id, self.keys[&id]))
+    }
+
+    pub fn finish_fetch(&mut self, id: ViewId) {
+        self.sent_times.remove(&id);
+    }
+
+    pub(super) fn expire_fetches(&mut self, now: Instant) {
+        self.sent_times.retain(|_, sent_at| now < *sent_at + ADMISSION_TIMEOUT);
+    }
+
+    /// Returns whether the engine knows the view.
+    pub(super) fn remove_standby(&mut self, id: ViewId) -> bool {
+        self.keys.remove(&id);
+        self.finish_fetch(id);
+        !self.queued_ids.remove(&id)
+    }
+
+    pub fn promote_standby(&mut self, promotion: Promotion) {
+        self.keys.remove(&promotion.view);
+        self.promotions.insert(promotion.view, promotion);
+    }
+
+    pub(super) fn add_demoted_view(&mut self, id: ViewId, key: ViewKey) {
+        self.keys.insert(id, key);
+        self.promotions.remove(&id);
+        self.demotions.push(id);
+    }
+
+    pub(super) fn send_requests(&mut self, mut send_request: impl FnMut(ViewRequest)) {
+        if !self.demotions.is_empty() {
+            send_request(ViewRequest::Demote(std::mem::take(&mut self.demotions)));
+        }
+        if !self.promotions.is_empty() {
+            send_request(ViewRequest::Promote(std::mem::take(&mut self.promotions).into_values().collect()));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Standby views and their promotions.
+
+use livejoin_cluster::MemberState;
+use livejoin_protocol::view::{EndCause, ResetReason};
+
+use crate::harness::Cluster;
+use crate::staleness::commit_for_ms;
+
+/// Returns a cluster with one view and its standby, the client, and the index of the serving engine.
+fn start_with_standby() -> (Cluster, usize, usize) {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.run_for_ms(400);
+    assert_eq!(cluster.metrics.standby_views.get(), 1);
+    let engine_index = cluster.find_serving_engine(0);
+    (cluster, client, engine_index)
+}
+
+fn list_standby_engines(cluster: &Cluster) -> Vec<usize> {
+    let links = cluster.network.links.values();
+    links.filter(|link| link.get_standby_count() > 0).map(|link| link.engine_index).collect()
+}
+
+fn set_engines_cold(cluster: &mut Cluster, is_cold: bool) {
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cold = is_cold);
+}
+
+#[test]
+fn fail_over_without_a_fetch() {
+    for (fault, delay_ms_max) in [("down", 5), ("paused", 460), ("cut off", 910)] {
+        let (mut cluster, client, engine_index) = start_with_standby();
+        set_engines_cold(&mut cluster, true);
+        let engine = &mut cluster.engines[engine_index];
+        [engine.is_down, engine.is_paused, engine.is_cut_off] = ["down", "paused", "cut off"].map(|name| name == fault);
+        cluster.commit_change(0);
+        cluster.commit_change(0);
+        cluster.run_for_ms(delay_ms_max);
+        cluster.assert_current(client);
+        assert_eq!((cluster.metrics.fetches.get(), cluster.metrics.promotions.get()), (1, 1), "{fault}");
+        assert_eq!(cluster.clients[client].resets, []);
+    }
+}
+
+#[test]
+fn return_to_a_briefly_paused_engine_without_a_fetch() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    set_engines_cold(&mut cluster, true);
+    cluster.engines[engine_index].is_paused = true;
+    commit_for_ms(&mut cluster, 0, 3000);
+    assert_eq!(cluster.metrics.standby_views.get(), 0);
+    cluster.engines[engine_index].is_paused = false;
+    commit_for_ms(&mut cluster, 0, 2500);
+    cluster.assert_current(client);
+    assert_eq!(cluster.find_serving_engine(0), engine_index);
+    assert_eq!((cluster.metrics.fetches.get(), cluster.metrics.standby_views.get()), (1, 1));
+}
+
+#[test]
+fn keep_a_standby_on_a_draining_engine_until_its_replacement_is_open() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    set_engines_cold(&mut cluster, true);
+    cluster.members[engine_index].state = MemberState::Draining;
+    cluster.announce_members();
+    commit_for_ms(&mut cluster, 0, 2000);
+    cluster.assert_current(client);
+    assert_eq!(list_standby_engines(&cluster), [engine_index]);
+    set_engines_cold(&mut cluster, false);
+    cluster.run_for_ms(10);
+    assert!(matches!(list_standby_engines(&cluster)[..], [index] if index != engine_index));
+}
+
+#[test]
+fn reset_a_discarded_result_across_a_promotion() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    let kept_version = cluster.commit_change(1);
+    cluster.commit_change(0);
+    cluster.run_for_ms(5);
+    cluster.engines[engine_index].is_paused = true;
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(500);
+    cluster.assert_current(client);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::Rewind]);
+}
+
+#[test]
+fn open_a_dropped_standby_again_and_close_it_with_its_view() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    let standby_links = cluster.network.links.values_mut().filter(|link| link.engine_index != engine_index);
+    standby_links.for_each(|link| link.end_views("items", 0, &EndCause::Invalidated));
+    cluster.run_for_ms(110);
+    assert_eq!(cluster.metrics.standby_views.get(), 0);
+    cluster.run_for_ms(1200);
+    assert_eq!((cluster.metrics.standby_views.get(), cluster.metrics.fetches.get()), (1, 1));
+    cluster.disconnect_client(client);
+    cluster.run_for_ms(110);
+    assert_eq!((cluster.metrics.standby_views.get(), list_standby_engines(&cluster).len()), (0, 0));
+}
