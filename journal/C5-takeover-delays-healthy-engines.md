@@ -1,6 +1,6 @@
 # C5: the loss of an engine delays tabs on healthy engines
 
-**Fixed for tabs on healthy engines. The failed engine's tabs can still wait for over 10 s.**
+**Fixed for tabs on healthy engines. The failed engine's tabs can still wait for over 10 s, unless they have [standby views](standby-views.md).**
 
 **Found by** the [fault runs at peak](peak-load.md#faults-found-what-healthy-runs-did-not), after `953ba5e` had moved the engines' rows to disk.
 Deliveries took 18 s through the failed engines, and 13 s through the others. `76a3214` took 3.4 s.

@@ -69,6 +69,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
 - [One mechanism for resumes](resumes-with-as-of.md)
+- [Standby views](standby-views.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
 

@@ -54,6 +54,7 @@ fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigge
 }
 
 #[test]
+#[should_panic(expected = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk")]
 fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
     for seed in SEEDS {
         let config = SimulationConfig {
