@@ -5,7 +5,7 @@
 
 use slab::Slab;
 
-use crate::arrangement::{Arrangement, PositionRange};
+use crate::arrangement::{Arrangement, ColumnMask, PositionRange};
 use crate::circuit::Resources;
 use crate::collections::Slot;
 use crate::hash::KeyHash;
@@ -16,10 +16,23 @@ use crate::tuple::RowId;
 #[derive(Default)]
 pub(crate) struct KeyUse {
     pub is_whole: bool,
+    /// Whether a count needs the narrow rows of the whole key.
+    pub is_counted: bool,
+    /// Those of the arrangement.
+    pub narrow_columns: Option<ColumnMask>,
     /// Those of pages.
     pub ranges: Vec<PositionRange>,
     /// The rows of the pages that have read beyond their ranges, if there is any such page.
     pub pinned_rows: Option<Vec<RowId>>,
+}
+
+impl KeyUse {
+    pub fn add_lookup(&mut self, counted_columns: Option<ColumnMask>) {
+        match ColumnMask::covers_count(self.narrow_columns, counted_columns) {
+            true => self.is_counted = true,
+            false => self.is_whole = true,
+        }
+    }
 }
 
 /// One key of one index.
@@ -27,6 +40,8 @@ pub(crate) struct KeyUse {
 pub(crate) struct KeyId {
     pub index_number: usize,
     pub hash: KeyHash,
+    /// Whether it is among the counted keys, instead of the filled ones.
+    pub is_counted: bool,
 }
 
 #[derive(Default)]
@@ -83,13 +98,20 @@ impl Evictor {
 
 /// Releases what no operator needs of `key`, and returns the work that it did.
 fn release_key(number: usize, arrangement: &mut Arrangement, key: KeyId, instances: &Slab<Instance>) -> usize {
-    let (mut key_use, mut work) = (KeyUse::default(), 1);
+    let mut key_use = KeyUse { narrow_columns: arrangement.get_narrow_columns(), ..KeyUse::default() };
+    let mut work = 1;
     for instance in arrangement.list_interested_instances(key.hash as u32) {
         instances[instance as usize].circuit.add_key_use(number, key, &mut key_use);
         work += 1;
-        if key_use.is_whole && arrangement.is_key_whole(key) {
+        let is_needed =
+            if key.is_counted { key_use.is_counted } else { key_use.is_whole && arrangement.is_key_whole(key) };
+        if is_needed {
             return work;
         }
+    }
+    if key.is_counted {
+        arrangement.release_key(key, Vec::new());
+        return work;
     }
     work += key_use.ranges.len() + key_use.pinned_rows.as_ref().map_or(0, Vec::len);
     key_use.pinned_rows.into_iter().for_each(|ids| arrangement.pin_rows(ids));

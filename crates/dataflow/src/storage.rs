@@ -105,14 +105,15 @@ impl StoredIndex {
 
     /// Sets `entry` to that of the row with `primary_key`. Returns false if the index omits the row.
     pub fn compute_entry(&self, primary_key: &[u8], row: &[u8], entry: &mut IndexEntry) -> bool {
-        let row = StoredRow::new(row, primary_key);
-        if !self.definition.contains_row(&row) {
-            return false;
-        }
-        entry.key.clear();
-        entry.key.extend_from_slice(self.definition.key.extract_key(&row, &mut entry.position));
-        self.definition.encode_position(&row, &self.hasher, &mut entry.position);
-        true
+        StoredRow::visit_temporary(row, primary_key, |row| {
+            if !self.definition.contains_row(row) {
+                return false;
+            }
+            entry.key.clear();
+            entry.key.extend_from_slice(self.definition.key.extract_key(row, &mut entry.position));
+            self.definition.encode_position(row, &self.hasher, &mut entry.position);
+            true
+        })
     }
 }
 
@@ -128,6 +129,8 @@ pub struct ReadRequest {
     /// Whether a change of live views waits for the rows, instead of a first result or a resume.
     pub is_urgent: bool,
     pub(crate) index_number: usize,
+    /// Whether narrow rows suffice.
+    pub(crate) is_counted: bool,
     /// Identifies the base.
     pub(crate) generation: u64,
 }
@@ -135,7 +138,7 @@ pub struct ReadRequest {
 impl ReadRequest {
     /// Returns a request for a caller's own use. Every dataflow ignores the answer.
     pub fn new(input: InputId, index: StoredIndex, start: IndexEntry, row_count: usize) -> Self {
-        Self { input, index, start, row_count, is_urgent: false, index_number: 0, generation: 0 }
+        Self { input, index, start, row_count, is_urgent: false, index_number: 0, is_counted: false, generation: 0 }
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! | Bytes | Content |
 //! | --- | --- |
-//! | 4 | The reference count. |
+//! | 4 | The reference count, and whether the row is narrow (see `arrangement::narrow_rows`). |
 //! | 1 | The length of the key and the format: short, long, general or wide. |
 //! | 1 | `n`, the number of indexed columns: the leading ones that end within the first 255 bytes. |
 //! | `n` + 1 | The offsets of their boundaries, so that reading one costs O(1). |
@@ -17,15 +17,21 @@
 //! A wide row has so many columns that searching each from the start would make reading all of them slow.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::slice;
 
 use livejoin_data::{EncodedValue, Row};
+use smallvec::SmallVec;
 
 use crate::bytes::are_bytes_equal;
 use crate::collections::prefetch_address;
 use crate::row_allocator::{allocate_block, free_block};
+
+/// The lowest bit of the first word. The others are the reference count.
+const NARROW_FLAG: u32 = 1;
+const ONE_REFERENCE: u32 = 2;
 
 const FORMAT_OFFSET: usize = 4;
 const INDEXED_COUNT_OFFSET: usize = 5;
@@ -46,6 +52,9 @@ const COLUMNS_PER_OFFSET: usize = 8;
 
 const PREFETCHED_BYTES: usize = 32;
 
+/// A temporary row of up to this size is on the stack.
+const TEMPORARY_WORD_COUNT: usize = 128;
+
 pub(crate) struct StoredRow(NonNull<u8>);
 
 /// The byte ranges of a row's key and values. The allocation ends with the values, unless the row is wide.
@@ -57,6 +66,24 @@ struct Extents {
 impl StoredRow {
     /// Copies `values`, which is an encoded row, and `key`, which is empty for a computed row.
     pub fn new(values: &[u8], key: &[u8]) -> Self {
+        Self::write_row(values, key, allocate_block)
+    }
+
+    /// Passes a row to `visit`, which must drop its clones. A thread that only does this needs no pages of rows.
+    pub fn visit_temporary<T>(values: &[u8], key: &[u8], visit: impl FnOnce(&Self) -> T) -> T {
+        let mut words = SmallVec::<[u64; TEMPORARY_WORD_COUNT]>::new();
+        let row = ManuallyDrop::new(Self::write_row(values, key, |size| {
+            words.reserve(size.div_ceil(size_of::<u64>()));
+            NonNull::new(words.as_mut_ptr().cast()).expect("a vector has an address")
+        }));
+        let result = visit(&row);
+        assert_eq!(row.get_reference_count().get(), ONE_REFERENCE, "a clone outlives a temporary row");
+        result
+    }
+
+    /// `allocate` returns an aligned block of the given size.
+    #[inline]
+    fn write_row(values: &[u8], key: &[u8], allocate: impl FnOnce(usize) -> NonNull<u8>) -> Self {
         let (mut boundaries, mut indexed_count, mut end) = ([0; INDEXED_COUNT_MAX + 1], 0, 0);
         for value in Row::new(values).iter_encoded() {
             end += value.as_bytes().len();
@@ -83,14 +110,14 @@ impl StoredRow {
             (indexed_count, values_start) = (indexed_count - 1, values_start - 1);
         }
 
-        let block = allocate_block(values_start + values.len() + offset_table.len());
+        let block = allocate(values_start + values.len() + offset_table.len());
         let mut offset = 0;
         let mut append_bytes = |bytes: &[u8]| {
             // SAFETY: the calls below append exactly the bytes that `values_start` counts, `values` and `offset_table`.
             unsafe { block.add(offset).copy_from_nonoverlapping(NonNull::from(bytes).cast(), bytes.len()) };
             offset += bytes.len();
         };
-        append_bytes(&1u32.to_ne_bytes());
+        append_bytes(&ONE_REFERENCE.to_ne_bytes());
         append_bytes(&[format, indexed_count as u8]);
         append_bytes(&boundaries.map(|boundary| boundary.wrapping_add(values_start as u8))[..=indexed_count]);
         for bytes in &[values, key][..length_count] {
@@ -102,6 +129,18 @@ impl StoredRow {
         append_bytes(values);
         append_bytes(&offset_table);
         Self(block)
+    }
+
+    /// As `new`, for `values` that lack some of the columns which plans read.
+    pub fn new_narrow(values: &[u8], key: &[u8]) -> Self {
+        let row = Self::new(values, key);
+        row.get_reference_count().set(ONE_REFERENCE | NARROW_FLAG);
+        row
+    }
+
+    #[inline]
+    pub fn is_narrow(&self) -> bool {
+        self.get_reference_count().get() & NARROW_FLAG != 0
     }
 
     #[inline]
@@ -268,7 +307,7 @@ impl Clone for StoredRow {
     #[inline]
     fn clone(&self) -> Self {
         let count = self.get_reference_count();
-        count.set(count.get().checked_add(1).expect("a row has fewer than 2^32 references"));
+        count.set(count.get().checked_add(ONE_REFERENCE).expect("a row has fewer than 2^31 references"));
         Self(self.0)
     }
 }
@@ -277,8 +316,8 @@ impl Drop for StoredRow {
     #[inline]
     fn drop(&mut self) {
         let count = self.get_reference_count();
-        count.set(count.get() - 1);
-        if count.get() == 0 {
+        count.set(count.get() - ONE_REFERENCE);
+        if count.get() < ONE_REFERENCE {
             self.deallocate();
         }
     }

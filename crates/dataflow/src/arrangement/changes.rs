@@ -10,6 +10,7 @@ use livejoin_data::{Change, Row};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::changed_keys::ChangedKey;
 use super::index::SlotChange;
 use super::{Arrangement, RecordId, Update};
 use crate::bytes::are_bytes_equal;
@@ -79,20 +80,22 @@ impl ChangeBatch {
             let slot = likely_slot
                 .filter(|&slot| has_key(slot))
                 .or_else(|| arrangement.primary_index.find(hash as u32, has_key));
-            let is_unresolved =
-                slot.is_none() && arrangement.residency.as_ref().is_some_and(|it| it.is_row_unknown(hash));
-            let is_unchanged = match (slot.map(|slot| arrangement.get_row(slot)), &new) {
+            let old = slot.map(|slot| arrangement.get_row(slot));
+            let is_unknown = || arrangement.residency.as_ref().is_some_and(|it| it.is_row_unknown(hash));
+            let is_unresolved = old.map_or_else(is_unknown, StoredRow::is_narrow);
+            let is_unchanged = match (old, &new) {
                 (Some(old), Some(new)) => are_bytes_equal(old.get_values().as_bytes(), new.get_values().as_bytes()),
-                (old, new) => old.is_none() && new.is_none() && !is_unresolved,
+                (old, new) => old.is_none() && new.is_none(),
             };
-            if is_unchanged {
+            if is_unchanged && !is_unresolved {
                 continue;
             }
             let has_row = slot.is_some() || new.is_some();
             if let Some(residency) = &mut arrangement.residency {
-                residency.changed_keys.record_update(hash, arrangement.history.get_end(), is_unresolved);
+                let cursor = arrangement.history.get_end();
+                residency.changed_keys.ensure_value(hash, ChangedKey::new(cursor, is_unresolved)).last_update = cursor;
                 if !has_row {
-                    residency.record_unresolved_delete(arrangement.history.get_end(), key);
+                    residency.record_unresolved_delete(cursor, key);
                 }
             }
             let old =

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use rustc_hash::FxHashMap;
 
 use super::SortPosition;
+use crate::collections::{KeyTable, TableValue};
 use crate::hash::KeyHash;
 
 /// From an inclusive start to an exclusive end, or to the end of the key.
@@ -61,11 +62,23 @@ impl RangeSet {
     }
 }
 
+/// Whether a key was read since eviction last considered it.
+#[derive(Clone, Copy, PartialEq)]
+enum Recency {
+    Vacant,
+    Unread,
+    Read,
+}
+
+impl TableValue for Recency {
+    const VACANT: Self = Self::Vacant;
+}
+
 /// Keys are identified by their keyed hashes, as rows are.
 #[derive(Default)]
 pub(super) struct FilledKeys {
-    /// Every key that is filled wholly or partly, with whether it was read since eviction last considered it.
-    keys: FxHashMap<KeyHash, bool>,
+    /// Every key that is filled wholly or partly.
+    keys: KeyTable<Recency>,
     partial_keys: FxHashMap<KeyHash, RangeSet>,
 }
 
@@ -75,41 +88,52 @@ impl FilledKeys {
         self.partial_keys.contains_key(&hash)
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     pub fn is_whole(&self, hash: KeyHash) -> bool {
-        self.keys.contains_key(&hash) && !self.is_partial(hash)
+        self.keys.find_value(hash).is_some() && !self.is_partial(hash)
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.keys.capacity() * (size_of::<(KeyHash, bool)>() + 1)
+        self.keys.get_allocated_bytes()
     }
 
     pub fn list_keys(&self) -> impl Iterator<Item = KeyHash> {
-        self.keys.keys().copied()
+        self.keys.iter_hashes()
+    }
+
+    #[inline]
+    pub fn prefetch_key(&self, hash: KeyHash) {
+        self.keys.prefetch_key(hash);
     }
 
     /// Notes a read of the key. Returns false if no part of it is filled.
     #[inline]
     pub fn record_read(&mut self, hash: KeyHash) -> bool {
-        self.keys.get_mut(&hash).map(|is_recent| *is_recent = true).is_some()
+        self.keys.find_value_mut(hash).map(|recency| *recency = Recency::Read).is_some()
     }
 
     /// Returns whether the key was read since the last call.
     pub fn take_recent_read(&mut self, hash: KeyHash) -> bool {
-        self.keys.get_mut(&hash).is_some_and(std::mem::take)
+        self.keys.find_value_mut(hash).is_some_and(|it| std::mem::replace(it, Recency::Unread) == Recency::Read)
     }
 
     /// Returns the filled range that contains a position. Computes that only for a partial key.
     #[inline]
     pub fn find_range(&self, hash: KeyHash, get_position: impl FnOnce() -> SortPosition) -> Option<PositionRange> {
         let Some(ranges) = self.partial_keys.get(&hash) else {
-            return self.keys.contains_key(&hash).then_some(PositionRange::WHOLE_KEY);
+            return self.keys.find_value(hash).is_some().then_some(PositionRange::WHOLE_KEY);
         };
         let position = get_position();
         ranges.find_preceding(&position).filter(|range| range.end.as_ref().is_none_or(|end| position < *end))
     }
 
     pub fn insert_range(&mut self, hash: KeyHash, range: PositionRange) {
-        let was_filled = self.keys.insert(hash, true).is_some();
+        let was_filled = self.record_read(hash);
+        self.keys.ensure_value(hash, Recency::Read);
         let ranges = self.partial_keys.remove(&hash);
         if range == PositionRange::WHOLE_KEY || (was_filled && ranges.is_none()) {
             return;
@@ -123,7 +147,7 @@ impl FilledKeys {
 
     /// Keeps only the parts of a key that lie in one of `ranges`.
     pub fn retain_ranges(&mut self, hash: KeyHash, ranges: Vec<PositionRange>) {
-        if self.keys.remove(&hash).is_none() {
+        if !self.keys.remove_key(hash) {
             return;
         }
         let filled = self.partial_keys.remove(&hash).map_or(vec![PositionRange::WHOLE_KEY], |it| it.iter().collect());
@@ -135,8 +159,6 @@ impl FilledKeys {
     }
 
     pub fn shrink_if_sparse(&mut self) {
-        if self.keys.capacity() > 4 * self.keys.len() {
-            self.keys.shrink_to(2 * self.keys.len());
-        }
+        self.keys.shrink_if_sparse();
     }
 }

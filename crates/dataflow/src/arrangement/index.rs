@@ -36,6 +36,8 @@ pub(super) struct Index {
     pub updates: Option<Box<UpdateIndex>>,
     /// Empty unless the input is stored.
     pub filled_keys: FilledKeys,
+    /// The whole keys for which memory holds every row at least as a narrow one.
+    pub counted_keys: FilledKeys,
 }
 
 /// A change of the row in one slot, which the arrangement's rows already reflect.
@@ -57,6 +59,7 @@ impl Index {
             first_unindexed_slot,
             updates: None,
             filled_keys: FilledKeys::default(),
+            counted_keys: FilledKeys::default(),
         }
     }
 
@@ -67,11 +70,17 @@ impl Index {
         self.first_unindexed_slot = None;
     }
 
+    #[inline]
+    pub fn get_keys_mut(&mut self, is_counted: bool) -> &mut FilledKeys {
+        if is_counted { &mut self.counted_keys } else { &mut self.filled_keys }
+    }
+
     pub fn get_allocated_bytes(&self) -> usize {
         let sorted_row_count: usize = self.large_keys.values().map(BTreeMap::len).sum();
         self.slots.as_ref().map_or(0, MultiIndex::get_allocated_bytes)
             + sorted_row_count * SORTED_ROW_BYTES
             + self.filled_keys.get_allocated_bytes()
+            + self.counted_keys.get_allocated_bytes()
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use bumpalo::Bump;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{ColumnSet, IndexKey};
+use super::{ColumnMask, ColumnSet, IndexKey};
 use crate::Limits;
 use crate::hash::KeyedHasher;
 use crate::operator::sorted_rows::RowOrder;
@@ -71,6 +71,12 @@ impl IndexDefinition {
 
     pub fn get_order(&self) -> &RowOrder {
         &self.order
+    }
+
+    /// Returns the columns that determine the entry of a row.
+    pub fn get_column_mask(&self) -> ColumnMask {
+        let key_columns = self.key.list_columns().into_iter().map(|column| column as usize);
+        key_columns.chain(self.columns.iter_columns()).collect()
     }
 
     pub fn has_all_rows(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use livejoin_data::{EncodedValue, Row};
 
-use super::IndexDefinition;
+use super::{ColumnMask, IndexDefinition};
 use crate::collections::get_or_grow;
 use crate::stored_row::StoredRow;
 
@@ -13,6 +13,8 @@ pub(crate) struct Layout {
     /// Whether each column is stored. Other columns keep their index and hold NULL.
     is_column_used: Vec<bool>,
     indexes: Vec<Arc<IndexDefinition>>,
+    /// The columns that counts read. `None` if no plan has a count of this table.
+    counted_columns: Option<ColumnMask>,
 }
 
 impl Layout {
@@ -24,7 +26,19 @@ impl Layout {
         }
     }
 
+    pub fn add_count(&mut self, columns: ColumnMask) {
+        self.counted_columns = Some(self.counted_columns.map_or(columns, |other| other.unite_with(columns)));
+    }
+
+    /// Returns the columns of a narrow row, unless it would omit no used column or no plan could read it.
+    pub fn find_narrow_columns(&self) -> Option<ColumnMask> {
+        let index_columns = self.indexes.iter().map(|index| index.get_column_mask());
+        let columns = index_columns.fold(self.counted_columns?, ColumnMask::unite_with).remove_high_columns();
+        (!columns.contains_all(self.iter_used_columns().collect())).then_some(columns)
+    }
+
     pub fn merge(&mut self, other: &Self) {
+        other.counted_columns.into_iter().for_each(|columns| self.add_count(columns));
         other.indexes.iter().for_each(|index| self.add_scan(other.iter_used_columns(), index));
     }
 
@@ -50,21 +64,31 @@ impl Layout {
     /// Returns `row` with NULL for each unused column, and without those at its end.
     #[inline]
     pub fn select_columns<'a>(&self, row: Row<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        buffer.clear();
-        let (mut run_start, mut offset) = (0, 0);
-        for (value, &is_used) in row.iter_encoded().zip(&self.is_column_used) {
-            let end = offset + value.as_bytes().len();
-            if !is_used {
-                buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
-                buffer.extend_from_slice(EncodedValue::NULL.as_bytes());
-                run_start = end;
-            }
-            offset = end;
-        }
-        if run_start == 0 {
-            return &row.as_bytes()[..offset];
-        }
-        buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
-        buffer
+        select_columns(row, self.is_column_used.iter().copied(), buffer)
     }
+}
+
+/// Returns `row` with NULL for each column whose element of `selection` is false, and without those beyond `selection`.
+#[inline]
+pub(super) fn select_columns<'a>(
+    row: Row<'a>,
+    selection: impl Iterator<Item = bool>,
+    buffer: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    buffer.clear();
+    let (mut run_start, mut offset) = (0, 0);
+    for (value, is_used) in row.iter_encoded().zip(selection) {
+        let end = offset + value.as_bytes().len();
+        if !is_used {
+            buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
+            buffer.extend_from_slice(EncodedValue::NULL.as_bytes());
+            run_start = end;
+        }
+        offset = end;
+    }
+    if run_start == 0 {
+        return &row.as_bytes()[..offset];
+    }
+    buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
+    buffer
 }

@@ -13,6 +13,7 @@ mod index;
 mod index_definition;
 mod index_key;
 mod layout;
+mod narrow_rows;
 mod probes;
 mod range_read;
 mod release;
@@ -37,6 +38,7 @@ use self::index::Index;
 pub(crate) use self::index_definition::{IndexDefinition, SortPosition};
 pub(crate) use self::index_key::{ColumnSet, IndexKey};
 pub(crate) use self::layout::Layout;
+pub(crate) use self::narrow_rows::ColumnMask;
 pub(crate) use self::probes::KeyProbes;
 pub(crate) use self::range_read::{RangeRead, ReadOutcome};
 pub(crate) use self::residency::{KeyDemand, Residency, SharedResidency};
@@ -50,6 +52,8 @@ use crate::stored_row::StoredRow;
 pub(crate) struct Arrangement {
     /// The layout at the start of the load. Only its columns are fixed; indexes follow the application.
     layout: Arc<Layout>,
+    /// Those of a narrow row. `None` if there are no such rows.
+    narrow_columns: Option<ColumnMask>,
     rows: Vec<Option<StoredRow>>,
     slots: SlotAllocator,
     primary_index: HashIndex,
@@ -72,6 +76,7 @@ pub(crate) struct Arrangement {
 impl Arrangement {
     pub fn new(layout: Arc<Layout>) -> Self {
         Self {
+            narrow_columns: layout.find_narrow_columns(),
             rows: Vec::new(),
             slots: SlotAllocator::default(),
             primary_index: HashIndex::default(),
@@ -275,6 +280,11 @@ impl Arrangement {
     #[inline]
     fn get_index(&self, index_number: usize) -> &Index {
         self.indexes[index_number].as_ref().expect("an index outlives its scans")
+    }
+
+    #[inline]
+    fn get_index_mut(&mut self, index_number: usize) -> &mut Index {
+        self.indexes[index_number].as_mut().expect("an index outlives its scans")
     }
 
     #[inline]

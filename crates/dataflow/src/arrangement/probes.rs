@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::Arrangement;
 use crate::collections::{BATCH_LENGTH, MultiIndex, NO_SLOT, Slot, prefetch_element};
+use crate::hash::KeyHash;
 
 /// Later rows of a key are prefetched by the read itself.
 const ROWS_PER_KEY_MAX: usize = 8;
@@ -21,9 +22,11 @@ pub(crate) struct KeyProbes<'a>(SmallVec<[KeyProbe<'a>; 2 * BATCH_LENGTH]>);
 
 impl<'a> KeyProbes<'a> {
     #[inline]
-    pub fn add_key(&mut self, arrangement: &'a Arrangement, index_number: usize, hash: u32) {
-        let index = arrangement.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref());
-        self.0.push(KeyProbe { arrangement, index, hash, slot: NO_SLOT });
+    pub fn add_key(&mut self, arrangement: &'a Arrangement, index_number: usize, hash: KeyHash, is_counted: bool) {
+        let index = arrangement.indexes[index_number].as_ref();
+        index.into_iter().for_each(|it| if is_counted { &it.counted_keys } else { &it.filled_keys }.prefetch_key(hash));
+        let index = index.and_then(|index| index.slots.as_ref());
+        self.0.push(KeyProbe { arrangement, index, hash: hash as u32, slot: NO_SLOT });
     }
 
     /// Starts loading what [`Arrangement::visit_rows`] reads for each key.

@@ -71,8 +71,11 @@ impl Arrangement {
         visit: &mut RowVisitor<'_>,
     ) -> Option<ReadOutcome> {
         let is_loaded = |position: &[u8]| end.as_ref().is_none_or(|end| position < &end[..]);
-        let visit = &mut |position: &[u8], row: &_| {
-            if is_loaded(position) { visit(position, row) } else { ControlFlow::Break(()) }
+        let is_counted = self.are_narrow_rows_sufficient(demand.counted_columns);
+        let visit = &mut |position: &[u8], row: &StoredRow| match is_loaded(position) {
+            true if row.is_narrow() && !is_counted => ControlFlow::Continue(1),
+            true => visit(position, row),
+            false => ControlFlow::Break(()),
         };
         let read = RangeRead { demand, cursor, start };
         let hash = hasher.hash_bytes(demand.key) as u32;

@@ -11,32 +11,34 @@ impl Arrangement {
     pub fn list_filled_keys(&self) -> Vec<KeyId> {
         let indexes = self.indexes.iter().enumerate().filter_map(|(number, index)| Some((number, index.as_ref()?)));
         let keys = indexes.flat_map(|(index_number, index)| {
-            index.filled_keys.list_keys().map(move |hash| KeyId { index_number, hash })
+            let filled_keys = index.filled_keys.list_keys().map(|hash| (hash, false));
+            let keys = filled_keys.chain(index.counted_keys.list_keys().map(|hash| (hash, true)));
+            keys.map(move |(hash, is_counted)| KeyId { index_number, hash, is_counted })
         });
         keys.collect()
     }
 
-    pub fn is_key_whole(&self, KeyId { index_number, hash }: KeyId) -> bool {
+    pub fn is_key_whole(&self, KeyId { index_number, hash, .. }: KeyId) -> bool {
         self.indexes.get(index_number).and_then(Option::as_ref).is_some_and(|index| index.filled_keys.is_whole(hash))
     }
 
     /// Releases a key of which operators need only `ranges`. One that was read recently gets a second chance, except
     /// that a large key with pages is cut to them, since some page of it is always recent.
-    pub fn release_key(&mut self, KeyId { index_number, hash }: KeyId, ranges: Vec<PositionRange>) {
+    pub fn release_key(&mut self, KeyId { index_number, hash, is_counted }: KeyId, ranges: Vec<PositionRange>) {
         let Some(Some(index)) = self.indexes.get_mut(index_number) else { return };
-        let is_recent = index.filled_keys.take_recent_read(hash);
+        let is_recent = index.get_keys_mut(is_counted).take_recent_read(hash);
         let is_large = index.filled_keys.is_partial(hash) || index.large_keys.contains_key(&(hash as u32));
         let is_released = match ranges.is_empty() {
             true => !is_recent,
             false => is_large && (!is_recent || !index.definition.get_order().0.is_empty()),
         };
         if is_released {
-            index.filled_keys.retain_ranges(hash, ranges);
+            index.get_keys_mut(is_counted).retain_ranges(hash, ranges);
         }
     }
 
-    /// Drops the rows from `next_slot` on that equal their base rows and are in no filled range, and subtracts the work
-    /// from `fuel`. Returns whether it has passed the last row.
+    /// Drops the rows from `next_slot` on that equal their base rows and are in no filled range, or narrows them if
+    /// their key is counted. Subtracts the work from `fuel`. Returns whether it has passed the last row.
     pub fn evict_rows(&mut self, next_slot: &mut Slot, hasher: &KeyedHasher, fuel: &mut usize) -> bool {
         let mut buffer = Vec::new();
         while let Some(row) = self.rows.get(*next_slot as usize) {
@@ -44,18 +46,26 @@ impl Arrangement {
             *fuel = remaining_fuel;
             self.rows.get(*next_slot as usize + BATCH_LENGTH).into_iter().flatten().for_each(StoredRow::prefetch);
             let residency = self.residency.as_mut().expect("only a stored input is evicted");
+            let indexes = self.indexes.iter().flatten();
             if let Some(row) = row
-                && !self.indexes.iter().flatten().any(|index| index.is_row_filled(row, hasher, &mut buffer))
+                && (row.is_narrow() || !indexes.clone().any(|index| index.is_row_filled(row, hasher, &mut buffer)))
+                && let is_counted = indexes.clone().any(|index| index.is_row_counted(row, hasher, &mut buffer))
+                && !(is_counted && row.is_narrow())
                 && let hash = hasher.hash_bytes(row.get_key())
                 && !residency.has_changed(hash)
                 && !residency.sparse_reads.is_pinned(hash)
             {
                 residency.is_complete = false;
-                self.replace_row(Some(*next_slot), hash as u32, None, hasher, &mut buffer);
+                let narrow_row =
+                    is_counted.then(|| self.create_narrow_row(row.get_key(), row.get_values(), &mut buffer));
+                self.replace_row(Some(*next_slot), hash as u32, narrow_row.as_ref(), hasher, &mut buffer);
             }
             *next_slot += 1;
         }
-        self.indexes.iter_mut().flatten().for_each(|index| index.filled_keys.shrink_if_sparse());
+        for index in self.indexes.iter_mut().flatten() {
+            index.filled_keys.shrink_if_sparse();
+            index.counted_keys.shrink_if_sparse();
+        }
         self.compact_slots_if_sparse(hasher, &mut buffer, fuel);
         true
     }
@@ -80,6 +90,11 @@ impl Arrangement {
 }
 
 impl Index {
+    fn is_row_counted(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> bool {
+        !self.counted_keys.is_empty()
+            && self.counted_keys.is_whole(hasher.hash_bytes(self.definition.key.extract_key(row, buffer)))
+    }
+
     fn is_row_filled(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> bool {
         let hash = hasher.hash_bytes(self.definition.key.extract_key(row, buffer));
         self.filled_keys.find_range(hash, || self.definition.compute_position(row, hasher, buffer)).is_some()

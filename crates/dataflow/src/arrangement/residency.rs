@@ -13,6 +13,8 @@
 //! operator needs it. The update is *unresolved*, and looks like an insert. A later fill that finds the old row in the
 //! base writes it into that update, which restores 3 for the new range. So a change never reads the disk, and a key that
 //! was read just now is exact at every cursor.
+//!
+//! A key that is only counted holds [narrow rows](super::narrow_rows), which these invariants regard as not in memory.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -29,7 +31,7 @@ use super::changed_keys::ChangedKeys;
 use super::history::History;
 use super::sparse_read::{RequestKey, SparseReads};
 use super::update_index::IndexedHistory;
-use super::{Arrangement, Cursor, IndexDefinition, IndexKey, PositionRange, SharedRows, SortPosition};
+use super::{Arrangement, ColumnMask, Cursor, IndexDefinition, IndexKey, PositionRange, SharedRows, SortPosition};
 use crate::Limits;
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot};
@@ -122,7 +124,7 @@ impl Residency {
 
     #[inline]
     pub(super) fn has_changed(&self, primary_hash: KeyHash) -> bool {
-        self.changed_keys.find_key(primary_hash).is_some()
+        self.changed_keys.find_value(primary_hash).is_some()
     }
 
     pub(super) fn record_unresolved_delete(&mut self, cursor: Cursor, primary_key: &[u8]) {
@@ -166,7 +168,7 @@ impl Residency {
     /// Forgets the changes that the last `start_merge` returned. Answers from the previous base no longer count.
     pub fn finish_merge(&mut self) {
         self.generation = create_generation();
-        self.changed_keys.remove_keys_below(self.merged_end);
+        self.changed_keys.retain_values(|key| key.last_update >= self.merged_end);
         self.unanswered.clear();
         self.sparse_reads.discard_reads();
     }
@@ -179,6 +181,21 @@ pub(crate) struct KeyDemand<'a> {
     pub key: &'a [u8],
     /// The number of rows to ask for if they are not in memory.
     pub row_count: usize,
+    /// The columns that the operator reads, if it only counts the rows of the whole key.
+    pub counted_columns: Option<ColumnMask>,
+}
+
+impl<'a> KeyDemand<'a> {
+    pub fn new(index_number: usize, key: &'a [u8], row_count: usize) -> Self {
+        Self { index_number, key, row_count, counted_columns: None }
+    }
+}
+
+pub(super) struct BaseRow<'a> {
+    pub key: &'a [u8],
+    pub values: Row<'a>,
+    /// Whether memory needs only its narrow row.
+    pub is_narrow: bool,
 }
 
 impl Arrangement {
@@ -202,18 +219,25 @@ impl Arrangement {
         position: &SortPosition,
         hasher: &KeyedHasher,
     ) -> Option<PositionRange> {
-        let KeyDemand { index_number, key, row_count } = demand;
+        let KeyDemand { index_number, key, row_count, counted_columns } = demand;
+        let Some(is_complete) = self.residency.as_ref().map(|residency| residency.is_complete) else {
+            return Some(PositionRange::WHOLE_KEY);
+        };
         let hash = hasher.hash_bytes(key);
-        if self.is_key_filled(index_number, hash) {
+        let is_counted = self.are_narrow_rows_sufficient(counted_columns);
+        let keys = self.get_index_mut(index_number).get_keys_mut(is_counted);
+        if keys.record_read(hash) && !keys.is_partial(hash) {
             return Some(PositionRange::WHOLE_KEY);
         }
-        if self.are_rows_in_memory(index_number, key, hash) {
-            let index = self.indexes[index_number].as_mut().expect("an index outlives its scans");
-            index.filled_keys.insert_range(hash, PositionRange::WHOLE_KEY);
+        let filled_keys = &mut self.get_index_mut(index_number).filled_keys;
+        // Also notes the read, so that a count of a key that takes several responses keeps the ranges that it has so far.
+        let is_filled = filled_keys.record_read(hash) && !filled_keys.is_partial(hash);
+        if is_filled || is_complete || self.are_rows_in_memory(index_number, key, hash) {
+            self.get_index_mut(index_number).get_keys_mut(is_counted).insert_range(hash, PositionRange::WHOLE_KEY);
             return Some(PositionRange::WHOLE_KEY);
         }
-        let residency = self.residency.as_mut().expect("all keys of any other input are filled");
         let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
+        let residency = self.residency.as_mut().expect("the input is stored");
         let range = index.filled_keys.find_range(hash, || position.clone());
         if range.is_none() && residency.unanswered.insert((index_number, hash, position.clone())) {
             residency.shared.requests.borrow_mut().push(ReadRequest {
@@ -223,6 +247,7 @@ impl Arrangement {
                 row_count,
                 is_urgent: !residency.shared.is_hydrating.get(),
                 index_number,
+                is_counted,
                 generation: residency.generation,
             });
         }
@@ -251,18 +276,19 @@ impl Arrangement {
         if residency.sparse_reads.accept_response(request_key, response) {
             return;
         }
+        let is_narrow = request.is_counted && start.is_empty() && response.next_position.is_none();
         let mut buffer = Vec::new();
         let mut rows = ChangeReader::new(&response.rows);
         while rows.get_remaining_bytes() > 0 {
             rows.clone().take(BATCH_LENGTH).for_each(|change| self.prefetch_base_row(hasher.hash_bytes(change.key)));
             for Change { key, row, .. } in rows.by_ref().take(BATCH_LENGTH) {
                 let values = Row::new(row.expect("a base holds only puts"));
-                self.add_base_row(key, values, hasher, shared_rows, &mut buffer);
+                self.add_base_row(BaseRow { key, values, is_narrow }, hasher, shared_rows, &mut buffer);
             }
         }
         if let Some(index) = &mut self.indexes[request.index_number] {
             let end = response.next_position.as_deref().map(SortPosition::from_slice);
-            index.filled_keys.insert_range(hash, PositionRange { start, end });
+            index.get_keys_mut(is_narrow).insert_range(hash, PositionRange { start, end });
         }
     }
 
@@ -273,12 +299,12 @@ impl Arrangement {
         };
         let unresolved_keys = (start..self.history.get_end()).filter_map(|cursor| {
             let key = self.get_primary_key(cursor);
-            let changed_key = residency.changed_keys.find_key(hasher.hash_bytes(key))?;
+            let changed_key = residency.changed_keys.find_value(hasher.hash_bytes(key))?;
             (changed_key.get_unresolved_update() == Some(cursor)).then(|| key.to_vec())
         });
         let unresolved_keys: Vec<_> = unresolved_keys.collect();
         let index_number = self.ensure_index(&Arc::new(IndexDefinition::from_key(IndexKey::Primary, limits)));
-        let require_key = |key: &&Vec<u8>| self.require_key(KeyDemand { index_number, key, row_count: 1 }, hasher);
+        let require_key = |key: &&Vec<u8>| self.require_key(KeyDemand::new(index_number, key, 1), hasher);
         unresolved_keys.iter().filter(require_key).count() == unresolved_keys.len()
     }
 
@@ -318,16 +344,20 @@ impl Arrangement {
                     && index.filled_keys.is_whole(hash)
             });
         }
-        match self.residency.as_ref().and_then(|residency| residency.changed_keys.find_key(hash)) {
+        match self.residency.as_ref().and_then(|residency| residency.changed_keys.find_value(hash)) {
             Some(changed_key) => changed_key.get_unresolved_update().is_none_or(|it| it < self.history.get_start()),
             None => self.find_row(key, hash).is_some(),
         }
     }
 
+    /// Ignores a narrow row.
     pub(super) fn find_row(&self, primary_key: &[u8], hash: KeyHash) -> Option<&StoredRow> {
-        self.primary_index
-            .find(hash as u32, |slot| are_bytes_equal(self.get_row(slot).get_key(), primary_key))
-            .map(|slot| self.get_row(slot))
+        self.find_slot(primary_key, hash).map(|slot| self.get_row(slot)).filter(|row| !row.is_narrow())
+    }
+
+    #[inline]
+    fn find_slot(&self, primary_key: &[u8], hash: KeyHash) -> Option<Slot> {
+        self.primary_index.find(hash as u32, |slot| are_bytes_equal(self.get_row(slot).get_key(), primary_key))
     }
 
     #[inline]
@@ -338,15 +368,14 @@ impl Arrangement {
 
     pub(super) fn add_base_row(
         &mut self,
-        key: &[u8],
-        values: Row<'_>,
+        BaseRow { key, values, is_narrow }: BaseRow<'_>,
         hasher: &KeyedHasher,
         shared_rows: &mut SharedRows<'_>,
         buffer: &mut Vec<u8>,
     ) {
         let (residency, hash) =
             (self.residency.as_mut().expect("only a stored input is filled"), hasher.hash_bytes(key));
-        if let Some(changed_key) = residency.changed_keys.find_key_mut(hash) {
+        if let Some(changed_key) = residency.changed_keys.find_value_mut(hash) {
             if let Some(cursor) = changed_key.take_unresolved_update().filter(|it| *it >= self.history.get_start()) {
                 let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
                 let row = shared_rows.deduplicate_row(row, hash);
@@ -356,10 +385,16 @@ impl Arrangement {
                     index.updates.iter_mut().for_each(|updates| updates.add_old_row(source, cursor));
                 }
             }
-        } else if self.find_row(key, hash).is_none() {
-            let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
-            let row = shared_rows.deduplicate_row(row, hash);
-            self.replace_row(None, hash as u32, Some(&row), hasher, buffer);
+            return;
         }
+        let slot = self.find_slot(key, hash);
+        if slot.is_some_and(|slot| is_narrow || !self.get_row(slot).is_narrow()) {
+            return;
+        }
+        let row = match is_narrow {
+            true => self.create_narrow_row(key, values, buffer),
+            false => shared_rows.deduplicate_row(StoredRow::new(self.layout.select_columns(values, buffer), key), hash),
+        };
+        self.replace_row(slot, hash as u32, Some(&row), hasher, buffer);
     }
 }

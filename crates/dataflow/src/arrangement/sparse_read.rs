@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use livejoin_data::{Change, ChangeReader, Row};
 use rustc_hash::FxHashSet;
 
+use super::residency::BaseRow;
 use super::{Arrangement, KeyDemand, SharedRows, SortPosition};
 use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::ReadResponse;
@@ -81,7 +82,12 @@ impl Arrangement {
             let values = Row::new(row.expect("a base holds only puts"));
             let row = StoredRow::new(values.as_bytes(), key);
             if is_selected(&row) {
-                self.add_base_row(key, values, hasher, &mut SharedRows::default(), &mut buffer);
+                self.add_base_row(
+                    BaseRow { key, values, is_narrow: false },
+                    hasher,
+                    &mut SharedRows::default(),
+                    &mut buffer,
+                );
                 selected_ids.push(hasher.hash_bytes(key));
             }
         }

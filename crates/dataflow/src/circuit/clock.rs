@@ -131,7 +131,7 @@ fn require_time_at(
     if cursor > arrangement.history.get_start() {
         return Some(get_updated_time(arrangement.history.get_update(cursor - 1)));
     }
-    if !arrangement.require_key(KeyDemand { index_number, key: CLOCK_KEY, row_count: 1 }, hasher) {
+    if !arrangement.require_key(KeyDemand::new(index_number, CLOCK_KEY, 1), hasher) {
         return None;
     }
     let mut time = None;

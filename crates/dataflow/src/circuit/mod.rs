@@ -345,13 +345,15 @@ impl Circuit {
     }
 
     /// Adds what the operators need of one key of `arrangement`.
-    pub fn add_key_use(&self, arrangement: usize, KeyId { index_number, hash }: KeyId, key_use: &mut KeyUse) {
+    pub fn add_key_use(&self, arrangement: usize, KeyId { index_number, hash, .. }: KeyId, key_use: &mut KeyUse) {
         let inputs = self.inputs.iter().zip(&self.program.inputs).filter(|(input, _)| input.arrangement == arrangement);
         for &(step, lookup_index) in inputs.flat_map(|(_, definition)| &definition.readers) {
             match self.program.steps[step].kind {
                 StepKind::Scan(scan) => self.scans[scan].add_key_use(index_number, hash as u32, key_use),
                 StepKind::DeltaJoin(join) => {
-                    key_use.is_whole |= self.delta_joins[join].is_key_watched(lookup_index, index_number, hash as u32);
+                    if self.delta_joins[join].is_key_watched(lookup_index, index_number, hash as u32) {
+                        key_use.add_lookup(self.program.delta_joins[join].lookups[lookup_index].counted_columns);
+                    }
                 }
                 _ => unreachable!("only scans and delta joins read inputs"),
             }

@@ -2,6 +2,7 @@
 
 mod hash_index;
 mod interval_index;
+mod key_table;
 mod lists;
 mod sequence;
 
@@ -10,6 +11,7 @@ use std::collections::btree_map::Entry;
 
 pub(crate) use hash_index::{HashIndex, MultiIndex};
 pub(crate) use interval_index::{Interval, IntervalIndex};
+pub(crate) use key_table::{KeyTable, TableValue};
 pub(crate) use lists::{Links, Lists};
 pub(crate) use livejoin_data::{prefetch_address, prefetch_value};
 pub(crate) use sequence::Sequence;

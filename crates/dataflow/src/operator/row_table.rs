@@ -4,7 +4,9 @@ use crate::collections::{HashIndex, Links, Lists, NO_SLOT, Slot, SlotAllocator, 
 use crate::stored_row::StoredRow;
 use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, prefetch_tuple, take_tuple};
 
+/// The alignment of `RowId` would add 8 bytes of padding.
 #[derive(Clone, Copy)]
+#[repr(Rust, packed(8))]
 pub(crate) struct RowHeader {
     pub id: RowId,
     /// `NO_SLOT` in a free slot.

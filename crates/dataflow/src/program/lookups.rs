@@ -68,7 +68,10 @@ impl<'a> Compiler<'a> {
         };
         let right_columns = scan.columns.iter().map(|(column, _)| *column).collect();
         let has_right_row = !matches!(kind, LookupKind::Count { .. });
-        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner };
+        let counted_columns = (!has_right_row)
+            .then(|| index.get_column_mask().unite_with(scan.columns.iter().map(|(column, _)| *column).collect()));
+        counted_columns.into_iter().for_each(|columns| self.program.inputs[input].layout.add_count(columns));
+        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, counted_columns, is_inner };
 
         let (join, step) = self.find_appendable_join(&relation, &lookup).unwrap_or_else(|| {
             let join = self.program.delta_joins.len();

@@ -179,16 +179,20 @@ fn run_schedule_with_limits(application: &Arc<Application>, queries: &[&str], se
     fixture.has_tenants = limits != Limits::default();
     fixture.database.commit(&generate_record(80, rng));
     let is_stored = rng.random_bool(0.7);
+    continue_schedule(&mut fixture, queries, is_stored, rng);
+    fixture
+}
+
+fn continue_schedule(fixture: &mut Fixture, queries: &[&str], is_stored: bool, rng: &mut StdRng) {
     for _ in 0..300 {
         if is_stored {
             fixture.residence = *[Residence::Stored, Residence::Stored, Residence::Both].choose(rng).unwrap();
-            perform_storage_action(&mut fixture, rng);
+            perform_storage_action(fixture, rng);
         }
-        perform_action(&mut fixture, queries, rng);
+        perform_action(fixture, queries, rng);
     }
     fixture.commit("");
     assert_eq!(fixture.dataflow.list_pending_plans(&fixture.get_frontiers()).count(), 0);
-    fixture
 }
 
 #[test]
@@ -229,6 +233,30 @@ fn match_the_reference_while_queries_share_arrangements() {
     let queries: Vec<_> = application.list_queries().iter().map(|query| query.name.as_str()).collect();
     let delta_count: usize = (0..8 * get_seed_count()).map(|seed| run_schedule(&application, &queries, seed)).sum();
     assert!(delta_count > 0);
+}
+
+/// The deployed queries index, filter and count by columns that the existing narrow rows lack.
+#[test]
+fn match_the_reference_with_narrow_rows_before_and_after_a_deploy() {
+    let queries_sql = include_str!("counted_queries.sql");
+    let deployed_sql = queries_sql.to_owned()
+        + "-- name: by_title\nSELECT id FROM issues WHERE assignee_id = :user ORDER BY title DESC, id LIMIT 1;\n"
+        + "-- name: by_author\nSELECT u.id, (SELECT COUNT(*) FROM comments c WHERE c.author_id = u.id) FROM users u;\n"
+        + "-- name: by_body\nSELECT i.id, (SELECT COUNT(*) FROM comments c WHERE c.issue_id = i.id AND c.body = 'a') FROM issues i;";
+    let applications = [queries_sql, &deployed_sql].map(compile_application);
+    for seed in 0..16 * get_seed_count() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(applications[0].clone(), Limits::default());
+        fixture.database.commit(&generate_record(80, rng));
+        for application in &applications {
+            fixture.application = application.clone();
+            assert_eq!(fixture.dataflow.set_application(application.clone()), []);
+            let names = application.list_queries().iter().map(|query| query.name.as_str());
+            let queries: Vec<_> = names.filter(|name| name.ends_with("counts") || rng.random_bool(0.3)).collect();
+            println!("seed {seed}, queries {queries:?}");
+            continue_schedule(&mut fixture, &queries, true, rng);
+        }
+    }
 }
 
 #[test]

@@ -45,6 +45,31 @@ fn keep_only_the_watched_keys_and_the_unmerged_changes_in_memory() {
 }
 
 #[test]
+fn keep_the_unindexed_columns_of_counted_rows_only_while_a_view_reads_them() {
+    let count = "SELECT (SELECT count(*) FROM issues i WHERE i.project_id = u.id) FROM users u WHERE u.id = :user";
+    let queries =
+        format!("-- name: count\n{count};\n-- name: titles\nSELECT title FROM issues WHERE project_id = :project;");
+    let mut fixture = Fixture::new(compile_application(&queries), Limits::default());
+    fixture.residence = Residence::Stored;
+    let title = "x".repeat(10_000);
+    fixture.commit(&format!("put users 1 1; put issues 1 1 1 7 open 1 {title}; put issues 2 1 1 7 open 1 {title}"));
+    let count_titles = |fixture: &Fixture| fixture.dataflow.get_resident_bytes() / title.len();
+    let count_view = fixture.subscribe("count", "user=1");
+    assert_eq!(count_titles(&fixture), 0);
+
+    let title_view = fixture.subscribe("titles", "project=1");
+    assert_eq!(count_titles(&fixture), 2);
+    fixture.drop_view(title_view);
+    fixture.commit(&format!("put issues 3 1 1 7 open 1 {title}"));
+    merge_and_evict(&mut fixture);
+    assert_eq!(count_titles(&fixture), 0);
+
+    let read_row_count = fixture.store.read_row_count;
+    fixture.commit("delete issues 1; put issues 2 1 2 7 open 1");
+    assert_eq!((fixture.format_result(count_view).as_str(), fixture.store.read_row_count), ("1", read_row_count));
+}
+
+#[test]
 fn keep_only_the_ranges_of_the_pages_of_a_large_key() {
     let mut fixture = create_fixture("SELECT id FROM issues WHERE team_id = :team AND id > :id ORDER BY id LIMIT 3");
     let views: Vec<_> = (0..20).map(|page| fixture.subscribe("main", &format!("team=1 id={}", page * 50))).collect();

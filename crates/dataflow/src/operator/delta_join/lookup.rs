@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bumpalo::Bump;
 use livejoin_data::{append_key, encode_row};
 
-use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexDefinition, KeyDemand};
+use crate::arrangement::{Arrangement, ColumnMask, ColumnSet, Cursor, IndexDefinition, KeyDemand};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_element};
 use crate::operator::{INSERT, RETRACT};
@@ -39,6 +39,8 @@ pub(crate) struct Lookup {
     pub left_locations: Vec<Location>,
     /// Everything that the plan reads of a right row.
     pub right_columns: ColumnSet,
+    /// For a count, those and the columns of `index`.
+    pub counted_columns: Option<ColumnMask>,
     /// Whether a left row without a match is dropped.
     pub is_inner: bool,
 }
@@ -73,7 +75,7 @@ impl Lookup {
 
     #[inline]
     pub fn create_demand<'a>(&self, index_number: usize, key: &'a [u8]) -> KeyDemand<'a> {
-        KeyDemand { index_number, key, row_count: self.index.requested_rows_max }
+        KeyDemand { index_number, key, row_count: self.index.requested_rows_max, counted_columns: self.counted_columns }
     }
 
     #[inline]

@@ -73,9 +73,11 @@ impl<'a> LeftProbes<'a> {
                 if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
                     && let Some(key) = lookup.encode_key(left, bytes, arena)
                 {
-                    let hash = hasher.hash_bytes(key) as u32;
-                    self.lists.push((&index.slots, hash));
-                    self.right_keys.add_key(&arrangements[inputs[lookup.input].arrangement], index.index_number, hash);
+                    let hash = hasher.hash_bytes(key);
+                    let arrangement = &arrangements[inputs[lookup.input].arrangement];
+                    self.lists.push((&index.slots, hash as u32));
+                    let is_counted = arrangement.are_narrow_rows_sufficient(lookup.counted_columns);
+                    self.right_keys.add_key(arrangement, index.index_number, hash, is_counted);
                 }
             }
         }

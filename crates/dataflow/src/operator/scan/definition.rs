@@ -151,7 +151,7 @@ impl ScanDefinition {
     /// Describes a read that expects to use `row_count` rows of `key`.
     #[inline]
     pub(super) fn create_demand<'a>(&self, index_number: usize, key: &'a [u8], row_count: usize) -> KeyDemand<'a> {
-        KeyDemand { index_number, key, row_count: row_count.min(self.index.requested_rows_max) }
+        KeyDemand::new(index_number, key, row_count.min(self.index.requested_rows_max))
     }
 
     pub(super) fn compute_bounds(&self, binding: Slot, context: &Context<'_>) -> PositionBounds {

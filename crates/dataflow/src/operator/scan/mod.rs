@@ -280,6 +280,9 @@ impl Scan {
     #[inline]
     pub fn apply_update(&mut self, update: &Update, context: &mut Context<'_>) -> usize {
         let (old, new) = (update.old.as_ref(), update.new.as_ref());
+        if old.is_some_and(StoredRow::is_narrow) {
+            return self.apply_update(&Update { position: update.position, old: None, new: new.cloned() }, context);
+        }
         let mut is_same_route = false;
         if let Some((old, new)) = old.zip(new) {
             is_same_route = self.definition.has_same_bindings(old, new, &mut context.buffers.bytes);
