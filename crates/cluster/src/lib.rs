@@ -16,7 +16,7 @@ pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY, ROUND_T
 pub use loaded_partitions::LoadedPartitions;
 pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;
-pub use node::{Environment, Keepalive, LinkId, Member, MemberState, Node};
+pub use node::{Environment, GatewayMember, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;
 pub use pressure::MemoryPressure;
 pub use role::Role;

@@ -113,7 +113,14 @@ pub trait Node {
     fn get_status(&self, environment: &dyn Environment) -> serde_json::Value;
 }
 
-/// An engine, as membership announces it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GatewayMember {
+    pub node: Member,
+    /// The host of the URL by which clients reach it, if it is known.
+    pub public_host: Option<String>,
+}
+
+/// An engine or a gateway, as membership announces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Stable across restarts. Placement hashes it.

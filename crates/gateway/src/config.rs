@@ -18,6 +18,7 @@ const DEFAULT: GatewayConfig = GatewayConfig {
     max_view_buffer_bytes: 1 << 20,
     max_buffer_bytes: 256 << 20,
     cache_results: false,
+    no_affinity: false,
 };
 
 #[derive(Args, Clone, Copy, Debug)]
@@ -77,6 +78,10 @@ pub struct GatewayConfig {
     // See journal/gateway-result-cache.md.
     #[arg(long, env = "LIVEJOIN_CACHE_RESULTS")]
     pub cache_results: bool,
+
+    /// Serve each new tab here, instead of sending it to the gateway that has its partition's other tabs
+    #[arg(long, env = "LIVEJOIN_NO_AFFINITY")]
+    pub no_affinity: bool,
 }
 
 impl Default for GatewayConfig {

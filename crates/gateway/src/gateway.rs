@@ -1,9 +1,9 @@
 //! The gateway's state machine: the inputs from engines and clients, and the order in which connections are served.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, MemoryPool, Node, Priority};
+use livejoin_cluster::{Environment, GatewayMember, LinkId, Member, MemoryPool, Node, Priority};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
 use livejoin_protocol::attestation::{PROBE_INTERVAL, STALENESS_THRESHOLD};
@@ -15,7 +15,9 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
-use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, Services};
+use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, SHUTDOWN_MESSAGE, Services};
+use crate::directory::Directory;
+use crate::drain::Drain;
 use crate::engines::Engines;
 use crate::freshness::{Freshness, LAG_THRESHOLD};
 use crate::isolation::Isolation;
@@ -38,10 +40,6 @@ const LAG_CHECK_TICK_COUNT: usize = 2;
 /// An isolated gateway closes this many connections per tick.
 const ISOLATION_STEP_CONNECTION_COUNT: usize = 4096;
 const ISOLATION_MESSAGE: &str = "the gateway is cut off from the cluster";
-
-/// A draining gateway closes its WebSockets evenly over this many ticks, and a few even faster.
-const DRAIN_TICK_COUNT: usize = 100;
-const DRAIN_STEP_CONNECTION_COUNT_MIN: usize = 50;
 
 /// A tick that is this late shows that the process did not run.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
@@ -73,10 +71,7 @@ pub struct Gateway<Transport> {
     isolation: Isolation,
     memory_pool: MemoryPool,
     staleness_report: StalenessReport,
-    /// Present while draining: the number of WebSockets to close per tick.
-    drain_step: Option<usize>,
-    /// Set one tick after the last connection was closed, so that its close frame is written.
-    is_drained: bool,
+    drain: Option<Drain>,
 }
 
 impl<Transport: ClientTransport> Gateway<Transport> {
@@ -93,6 +88,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             engines: Engines::new(config, metrics.clone(), seed),
             metrics,
             authenticator,
+            directory: Directory::default(),
             tenant_claim: None,
             merge_cache: MergeCache::default(),
             catalog: None,
@@ -125,8 +121,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             isolation: Isolation::default(),
             memory_pool: MemoryPool::default(),
             staleness_report: StalenessReport::default(),
-            drain_step: None,
-            is_drained: false,
+            drain: None,
         }
     }
 
@@ -150,6 +145,22 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     pub fn set_memory_pool(&mut self, memory_pool: MemoryPool) {
         self.memory_pool = memory_pool;
+    }
+
+    /// `members` includes this gateway, whose name is `own_name`.
+    pub fn set_gateways(&mut self, own_name: &str, members: Vec<GatewayMember>, now: Instant) {
+        self.services.directory.set_gateways(own_name, members, now);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
+    }
+
+    /// Reports the connection counts of the other ready gateways, by name. A drain waits for this if it has peers.
+    pub fn set_peer_loads(&mut self, loads: BTreeMap<String, u64>) {
+        if let Some(drain) = &mut self.drain {
+            drain.peer_loads = Some(loads);
+        }
     }
 
     pub fn get_transport(&self) -> &Transport {
@@ -177,7 +188,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     /// Returns why a new connection would be refused, if it would.
     pub fn check_admission(&self) -> Result<(), ClientError> {
         let limit = self.services.config.max_connections;
-        let message = if self.drain_step.is_some() {
+        let message = if self.is_draining() {
             "the gateway is shutting down".to_owned()
         } else if self.isolation.is_isolated() {
             ISOLATION_MESSAGE.to_owned()
@@ -238,6 +249,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     /// Reports that the client has gone. The transport gets no further call for `id`.
     pub fn handle_client_closed(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(id) {
+            if let Some(partition) = connection.partition {
+                self.services.directory.remove_connection(partition);
+            }
             connection.close(&mut self.services.engines);
         }
     }
@@ -432,11 +446,17 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             let ids = self.connections.keys().take(ISOLATION_STEP_CONNECTION_COUNT).collect();
             self.close_connections(ids, ISOLATION_MESSAGE);
         }
-        if let Some(step) = self.drain_step {
-            self.is_drained = self.connections.is_empty();
-            let sockets =
-                self.connections.iter().filter(|(_, connection)| connection.kind == ConnectionKind::WebSocket);
-            self.close_connections(sockets.map(|(id, _)| id).take(step).collect(), "the gateway is shutting down");
+        self.advance_drain();
+    }
+
+    fn advance_drain(&mut self) {
+        let Some(drain) = &mut self.drain else { return };
+        drain.is_finished = self.connections.is_empty();
+        let failed_ids = drain.take_failed_moves(|id| self.connections.contains_key(id), self.services.now);
+        let (ids, target_name) = drain.start_moves(self.services.now);
+        self.close_connections(failed_ids, SHUTDOWN_MESSAGE);
+        for id in ids {
+            self.serve_connection(id, |connection, services| connection.request_move(services, target_name.as_deref()));
         }
     }
 
@@ -599,11 +619,18 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
-        self.drain_step = Some(self.connections.len().div_ceil(DRAIN_TICK_COUNT).max(DRAIN_STEP_CONNECTION_COUNT_MIN));
+        let sockets = self.connections.iter().filter(|(_, connection)| connection.kind == ConnectionKind::WebSocket);
+        let mut ids = Vec::from_iter(sockets.map(|(id, _)| id));
+        ids.sort_by_cached_key(|id| self.connections[*id].partition);
+        self.drain = Some(Drain::new(ids, self.services.directory.list_peers().next().is_some()));
     }
 
     fn is_drained(&self) -> bool {
-        self.is_drained
+        self.drain.as_ref().is_some_and(|drain| drain.is_finished)
+    }
+
+    fn count_undrained_work(&self) -> usize {
+        self.connections.len()
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

@@ -9,6 +9,8 @@ mod auth;
 mod catalog;
 mod config;
 mod connection;
+mod directory;
+mod drain;
 mod engines;
 mod freshness;
 mod gateway;

@@ -24,6 +24,7 @@ pub struct GatewayMetrics {
     pub is_stale: LabeledGauge,
     pub stale_connections: LabeledGauge,
     pub suspended_subscriptions: Counter,
+    pub redirected_connections: Counter,
     pub deltas: Counter,
     pub deliveries: Counter,
     pub merges: Counter,
@@ -65,6 +66,7 @@ impl GatewayMetrics {
             is_stale, "Whether results are more than 2 s behind the upstream for this cause";
             stale_connections, "Connections that are stale or have a suspended subscription";
             suspended_subscriptions, "Subscriptions taken out of their connection's version";
+            redirected_connections, "New tabs that were sent to another gateway";
             deltas, "Deltas received from engines";
             deliveries, "Results and changes of results sent to clients";
             merges, "Deliveries that merged several changes";

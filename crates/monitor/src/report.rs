@@ -35,6 +35,11 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
+    /// Returns `None` unless the node is a ready gateway that does not drain.
+    pub fn get_ready_connection_count(&self) -> Option<u64> {
+        self.status.connection_count.filter(|_| self.is_ready && !self.is_draining)
+    }
+
     /// Returns the tag of the log that the node holds or serves.
     pub fn get_log_tag(&self) -> Option<u32> {
         self.status.log_tag

@@ -45,6 +45,9 @@ pub enum ClientMessage {
         /// for a confirmation, so it gets `ServerMessage::Rewound` instead.
         #[serde(default)]
         outcome_unknown: bool,
+        /// Present if the client follows `ServerMessage::Route`: how often it has been asked to move.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        move_count: Option<u32>,
     },
     /// Asks for `ServerMessage::Description` and `ServerMessage::Gaps`.
     Describe {
@@ -205,6 +208,13 @@ pub enum ServerMessage {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         next_bytes: Option<usize>,
     },
+    /// The gateways to try next, in order. It replaces the previous route.
+    Route {
+        gateways: Vec<RouteEntry>,
+        /// Whether to resume elsewhere now, and then close this connection.
+        #[serde(rename = "move", default, skip_serializing_if = "std::ops::Not::not")]
+        should_move: bool,
+    },
     Refreshed {
         /// The new token's `exp` claim.
         expires_at: u64,
@@ -215,6 +225,14 @@ pub enum ServerMessage {
         code: String,
         message: String,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteEntry {
+    pub name: String,
+    /// The gateway's `--public-host`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
 }
 
 /// Why results are behind the upstream.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use livejoin_cluster::Role;
+use livejoin_cluster::{GatewayMember, Role};
 use livejoin_monitor::NodeReport;
 
 use crate::membership::{Identity, MembershipService, NodeState};
@@ -25,6 +25,16 @@ pub struct Peers {
 impl Peers {
     pub(crate) fn new(membership: Rc<MembershipService>, authenticator: Authenticator) -> Self {
         Self { membership, authenticator, nodes: BTreeMap::new() }
+    }
+
+    /// Returns the gateways of the current member list, including this node.
+    pub fn list_gateways(&self) -> Vec<GatewayMember> {
+        self.membership.list_gateways()
+    }
+
+    /// Announces this node's [`GatewayMember::public_host`].
+    pub fn set_public_host(&self, public_host: Option<String>) {
+        self.membership.set_public_host(public_host);
     }
 
     /// Adds the current members, and removes those that are shutting down.

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use crate::sweep::SWEEP_PERIOD;
 
-/// Below the 60 s after which common proxies close an idle connection.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(50);
+/// Below the idle timeouts of common proxies: 50 s in HAProxy's packaged configuration, and 60 s in nginx.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(40);
 
 /// A heartbeat is due at the last check within its interval. This much of a check's jitter is tolerated.
 const CHECK_TOLERANCE: Duration = Duration::from_millis(100);

@@ -9,6 +9,7 @@ mod heartbeat;
 mod one_shot;
 mod requests;
 mod reset_pacer;
+mod route;
 mod staleness;
 mod stall;
 mod subscription;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use livejoin_data::prefetch_value;
+use livejoin_data::{PartitionId, prefetch_value};
 use livejoin_progress::{PositionGap, TimelineHistory, Version};
 use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, SubscriptionRequest, error_code};
 use slotmap::Key;
@@ -30,11 +31,14 @@ use self::failure_retry::FailureRetry;
 pub(crate) use self::heartbeat::ANNOUNCED_BYTES_MIN;
 use self::heartbeat::Heartbeat;
 pub(crate) use self::reset_pacer::ResetPacer;
+use self::route::RouteState;
+pub(crate) use self::route::SHUTDOWN_MESSAGE;
 use self::staleness::Lag;
 use self::stall::Stall;
 use self::subscription::Subscription;
 use crate::auth::KeyReference;
 use crate::catalog::Catalog;
+use crate::directory::Directory;
 use crate::engines::{Engines, Wait};
 use crate::freshness::Freshness;
 use crate::merge::MergeCache;
@@ -63,6 +67,7 @@ pub(crate) struct Services {
     pub authenticator: Authenticator,
     pub tenant_claim: Option<String>,
     pub engines: Engines,
+    pub directory: Directory,
     /// Of the connection that is being served.
     pub merge_cache: MergeCache,
     /// Present whenever a connection exists.
@@ -161,6 +166,9 @@ pub(crate) struct Connection {
     accepts_reset_differences: bool,
     accepts_suspension: bool,
     accepts_unknown_outcome: bool,
+    route_state: RouteState,
+    /// The partition toward which `Services::directory` counts the connection.
+    pub partition: Option<PartitionId>,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
     /// The version of the client's previous connection, until the first `subscribed`.
@@ -204,6 +212,8 @@ impl Connection {
             accepts_reset_differences: false,
             accepts_suspension: false,
             accepts_unknown_outcome: false,
+            route_state: RouteState::Unsupported,
+            partition: None,
             version: None,
             previous_version: None,
             unissued_ranges_revision: None,

@@ -6,6 +6,7 @@ use livejoin_data::escape_reserved_keys;
 use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, LogVersion, ServerMessage, error_code};
 
+use super::route::RouteState;
 use super::subscription::Subscriber;
 use super::{Connection, ConnectionKind, Credentials, Services};
 use crate::subjects::format_subject;
@@ -30,7 +31,9 @@ impl Connection {
         };
         self.admit_requests(services, request_count)?;
         match (message, self.credentials.is_some()) {
-            (ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown }, false) => {
+            (ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown, move_count }, false) => {
+                self.route_state =
+                    move_count.map_or(RouteState::Unsupported, |move_count| RouteState::Due { move_count });
                 self.accepts_suspension = suspension;
                 self.accepts_unknown_outcome = outcome_unknown;
                 self.accepts_reset_differences = reset_differences;
@@ -58,7 +61,10 @@ impl Connection {
                 services.output.append_message(&ServerMessage::Refreshed { expires_at });
                 self.apply_claims(services)
             }
-            (ClientMessage::Subscribe { subscriptions }, true) => self.add_subscriptions(services, subscriptions),
+            (ClientMessage::Subscribe { subscriptions }, true) => {
+                self.send_first_route(services, &subscriptions);
+                self.add_subscriptions(services, subscriptions)
+            }
             (ClientMessage::Unsubscribe { mut ids }, true) => {
                 ids.sort_unstable();
                 for group in &mut self.pending_groups {

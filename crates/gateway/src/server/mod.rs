@@ -5,6 +5,7 @@ mod http;
 mod keys;
 mod log_servers;
 mod outage;
+mod peer_gateways;
 #[cfg(target_os = "linux")]
 mod retransmission;
 mod socket;
@@ -42,6 +43,10 @@ pub struct GatewayOptions {
     /// Address on which to serve clients: /v1/live and /v1/query
     #[arg(long, env = "LIVEJOIN_CLIENT_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub client_listen: SocketAddr,
+
+    /// Host of the URL by which clients reach this gateway, or of a load balancer that routes by name; by default a loopback --client-listen
+    #[arg(long, env = "LIVEJOIN_PUBLIC_HOST", value_name = "HOST[:PORT]", value_parser = parse_public_host)]
+    pub public_host: Option<String>,
 
     /// PEM file with the certificate chain for --client-listen; enables TLS
     #[arg(long, env = "LIVEJOIN_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
@@ -108,10 +113,21 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
         spawn_local(keys::refresh_key_set(server.clone(), keys::create_http_client()?, url));
     }
     spawn_local(outage::detect_shared_outages(runtime.get_local_handle(), runtime.create_peers()));
+    let (peers, client_address) = (runtime.create_peers(), listener.local_addr()?);
+    let loopback_host = client_address.ip().is_loopback().then(|| client_address.to_string());
+    peers.set_public_host(options.public_host.or(loopback_host));
+    spawn_local(peer_gateways::watch_gateways(runtime.get_local_handle(), peers, options.node.name));
     let addresses = options.node.log_servers;
     spawn_local(log_servers::watch_log_servers(runtime.get_local_handle(), runtime.create_peers(), addresses));
     spawn_local(accept_clients(server, listener));
     runtime.run().await
+}
+
+/// Returns `text` as the `host` of a browser's `URL`: in lower case, and without a default port.
+fn parse_public_host(text: &str) -> Result<String, &'static str> {
+    text.parse::<hyper::http::uri::Authority>()
+        .map_err(|_| "expected HOST or HOST:PORT, without a scheme or a path")?;
+    Ok(text.strip_suffix(":443").or(text.strip_suffix(":80")).unwrap_or(text).to_ascii_lowercase())
 }
 
 /// Accepted connections inherit the listener's socket options, which saves system calls in a reconnect storm.

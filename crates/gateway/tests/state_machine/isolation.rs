@@ -41,6 +41,7 @@ fn serve_another_subject_while_one_keeps_opening_connections() {
             reset_differences: false,
             suspension: false,
             outcome_unknown: false,
+            move_count: None,
         };
         cluster.send_message(client, hello);
         cluster.run_for_ms(1);

@@ -56,6 +56,7 @@ impl LocalCluster {
         if options.faults.iter().any(|fault| matches!(fault.action, FaultAction::Upgrade { .. })) {
             command.arg("--upgrade-dir").arg(get_upgrade_directory(&access.manifest_path));
         }
+        command.args(options.no_affinity.then_some("--gateway-arg=--no-affinity"));
         command.args(options.zones.map(|zone_count| format!("--zones={zone_count}")));
         if let Some(database) = database {
             database.address.add_arguments(&mut command);

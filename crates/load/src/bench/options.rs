@@ -77,6 +77,10 @@ pub struct BenchOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), help_heading = "Cluster")]
     pub zones: Option<u16>,
 
+    /// Let each tab stay on the random gateway that it connects to first
+    #[arg(long, conflicts_with = "cluster")]
+    pub no_affinity: bool,
+
     /// The database that receives the commits
     #[arg(long, default_value = "simulated", help_heading = "Upstream")]
     pub upstream: Upstream,

@@ -20,10 +20,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The timeouts double this often at most, so that an overloaded gateway can answer.
 const DOUBLING_COUNT_MAX: u32 = 2;
 
-#[derive(Clone, Copy)]
 pub(crate) struct TabOptions {
     pub reset_differences: bool,
     pub is_hidden: bool,
+    /// Present if the tab follows routes.
+    pub move_count: Option<u32>,
+    /// Lets a load balancer choose that gateway.
+    pub gateway_name: Option<String>,
 }
 
 pub(crate) struct GatewaySocket {
@@ -44,11 +47,15 @@ impl GatewaySocket {
         round_count: u32,
         tls: Option<&TlsConnector>,
     ) -> anyhow::Result<Self> {
-        let TabOptions { reset_differences, is_hidden } = options;
+        let TabOptions { reset_differences, is_hidden, move_count, gateway_name } = options;
+        let query = gateway_name.map(|name| format!("?gateway={name}")).unwrap_or_default();
+        let path = format!("/v1/live{query}");
         let factor = 1 << round_count.min(DOUBLING_COUNT_MAX);
-        let mut socket = timeout(HANDSHAKE_TIMEOUT * factor, Socket::connect(url, "/v1/live", None, tls)).await??;
-        socket
-            .queue_text(&json!({"type": "hello", "token": token, "reset_differences": reset_differences}).to_string());
+        let mut socket = timeout(HANDSHAKE_TIMEOUT * factor, Socket::connect(url, &path, None, tls)).await??;
+        socket.queue_text(
+            &json!({"type": "hello", "token": token, "reset_differences": reset_differences, "move_count": move_count})
+                .to_string(),
+        );
         let interval = if is_hidden { HIDDEN_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
         socket.queue_text(&json!({"type": "heartbeat", "interval_ms": interval.as_millis()}).to_string());
         let silence_max = if is_hidden { HIDDEN_SILENCE_MAX } else { SILENCE_MAX };

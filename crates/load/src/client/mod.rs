@@ -1,6 +1,7 @@
 //! A client of the gateway protocol that applies results strictly and resumes after a disconnect.
 
 mod error;
+mod gateway_order;
 mod gateway_socket;
 mod message;
 pub(crate) mod receive;
@@ -24,6 +25,7 @@ use serde_json::{Map, Value};
 use tokio_rustls::TlsConnector;
 
 pub use error::ProtocolError;
+pub(crate) use gateway_order::{Attempt, GatewayOrder};
 pub(crate) use gateway_socket::{GatewaySocket, TabOptions};
 pub use message::ResetReason;
 pub use result::{Cell, Column, ResultSet};
@@ -157,7 +159,7 @@ impl<C: Cell> LiveClient<C> {
         let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];
         self.attempt_count += 1;
         self.consecutive_failure_count += 1;
-        let options = TabOptions { reset_differences: true, is_hidden: false };
+        let options = TabOptions { reset_differences: true, is_hidden: false, move_count: None, gateway_name: None };
         match GatewaySocket::connect(url, &self.token, options, round_count, self.tls.as_ref()).await {
             Ok(socket) => {
                 self.socket = Some(socket);

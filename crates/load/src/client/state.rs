@@ -9,6 +9,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::error::ProtocolError;
+use super::gateway_order::Route;
 use super::message::{ResetReason, ResultChange, ServerMessage};
 use super::result::{Cell, ResultSet};
 
@@ -94,6 +95,8 @@ pub struct ClientState<C, T = ()> {
     unsent_unsubscribe_ids: Vec<u32>,
     /// What the gateway has reported on this connection.
     staleness: Option<Staleness>,
+    /// The newest `route` message, until the owner of the socket takes it.
+    pub(crate) route: Option<Route>,
 }
 
 impl<C, T> Default for ClientState<C, T> {
@@ -104,6 +107,7 @@ impl<C, T> Default for ClientState<C, T> {
             connection_version: None,
             unsent_unsubscribe_ids: Vec::new(),
             staleness: None,
+            route: None,
         }
     }
 }
@@ -186,6 +190,10 @@ impl<C: Cell, T> ClientState<C, T> {
             "error" => {
                 let code = message.code.ok_or(ProtocolError::MissingMember("code"))?;
                 return Ok(ClientEvent::Error { id: message.id, code, message: message.message.unwrap_or_default() });
+            }
+            "route" => {
+                self.route = Some(serde_json::from_str(&text)?);
+                return Ok(ClientEvent::Ignored);
             }
             "stale" | "current" => {
                 let description = message.message.unwrap_or_default();

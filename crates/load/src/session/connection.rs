@@ -1,49 +1,62 @@
-//! The task that owns one tab's socket, and resumes on the next gateway after a failure.
+//! The task that owns one tab's socket, and resumes on the next gateway after a failure or when it is asked to move.
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use livejoin_progress::Version;
 use serde_json::{Map, json};
 use tokio_tungstenite::tungstenite;
 
 use super::tab::Disconnect;
 use super::{Session, SessionHandle};
-use crate::client::{GatewaySocket, TabOptions, draw_backoff, sign_token};
+use crate::client::{Attempt, GatewayOrder, GatewaySocket, TabOptions, sign_token};
 use crate::workload::TabAction;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A fixed expiry gives all connections of an antagonist the same token.
 const ANTAGONIST_TOKEN_EXPIRY_S: u32 = u32::MAX;
 
+struct Connection {
+    socket: GatewaySocket,
+    gateway_index: usize,
+}
+
 impl SessionHandle {
     /// Keeps tab `tab_index` connected until the task is aborted.
     pub(super) async fn run_tab(self, tab_index: usize) {
-        let gateway_urls = &self.primary.endpoints.gateway_urls;
-        let (mut gateway_index, mut failure_count) = (rand::random_range(..gateway_urls.len()), 0);
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
+        let mut order = GatewayOrder::default();
         loop {
             while self.is_tab_idle(tab_index) {
                 wakeup.notified().await;
             }
-            if self.get_antagonist().is_some_and(|plan| plan.action == TabAction::Connect) {
-                gateway_index = 0;
-            }
-            self.borrow_session().viewers.tabs[tab_index].gateway_index = gateway_index;
-            let round_count = failure_count / gateway_urls.len() as u32;
-            let cause = match Box::pin(self.connect_tab(tab_index, &gateway_urls[gateway_index], round_count)).await {
-                Ok(socket) => self.serve_connection(tab_index, socket, &mut failure_count).await,
-                Err(error) => {
-                    self.handle_connect_error(tab_index, error.context(gateway_urls[gateway_index].clone()));
-                    Disconnect::Failed
+            let attempt = order.take_attempt(&self.primary.endpoints.gateway_urls);
+            let cause = match Box::pin(self.attempt_connection(tab_index, attempt, Duration::ZERO)).await {
+                Some(connection) => {
+                    self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
+                    self.serve_connection(tab_index, connection, &mut order).await
                 }
+                None => Disconnect::Failed,
             };
-            gateway_index = (gateway_index + rand::random_range(1..gateway_urls.len().max(2))) % gateway_urls.len();
-            if cause == Disconnect::Failed {
-                let delay = draw_backoff(&mut rand::rng(), failure_count / gateway_urls.len() as u32);
-                failure_count += 1;
-                tokio::time::sleep(delay).await;
+            order.is_move_requested = false;
+            match cause {
+                Disconnect::Failed => tokio::time::sleep(order.record_failure()).await,
+                Disconnect::Replaced => order = GatewayOrder::default(),
+                Disconnect::Scheduled => {}
             }
         }
+    }
+
+    async fn attempt_connection(&self, tab_index: usize, attempt: Attempt, delay: Duration) -> Option<Connection> {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let is_pinned = self.get_antagonist().is_some_and(|plan| plan.action == TabAction::Connect);
+        let gateway_index = if is_pinned { 0 } else { attempt.url_index };
+        let url = &self.primary.endpoints.gateway_urls[gateway_index];
+        let outcome = self.connect_tab(tab_index, url, attempt).await;
+        let socket = outcome.map_err(|error| self.handle_connect_error(tab_index, error.context(url.clone()))).ok()?;
+        Some(Connection { socket, gateway_index })
     }
 
     /// Only an antagonist's tab waits without a connection while it has no subscription.
@@ -65,7 +78,7 @@ impl SessionHandle {
         &self,
         tab_index: usize,
         gateway_url: &str,
-        round_count: u32,
+        attempt: Attempt,
     ) -> anyhow::Result<GatewaySocket> {
         let mut claims = {
             let session = self.borrow_session();
@@ -84,18 +97,28 @@ impl SessionHandle {
         let token = sign_token(&self.primary.endpoints.jwt_secret, claims, TOKEN_LIFETIME)?;
         let count_visible_tabs = |tab_count: usize| (tab_count as f64 * self.visible_share) as usize;
         let is_hidden = count_visible_tabs(tab_index + 1) == count_visible_tabs(tab_index);
-        let options = TabOptions { reset_differences: self.requests_reset_differences, is_hidden };
-        let socket = GatewaySocket::connect(gateway_url, &token, options, round_count, None).await?;
-        self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
-        Ok(socket)
+        let Attempt { gateway_name, round_count, move_count, .. } = attempt;
+        let move_count = self.get_antagonist().is_none().then_some(move_count);
+        let options =
+            TabOptions { move_count, gateway_name, reset_differences: self.requests_reset_differences, is_hidden };
+        GatewaySocket::connect(gateway_url, &token, options, round_count, None).await
     }
 
-    async fn serve_connection(
-        &self,
-        tab_index: usize,
-        mut socket: GatewaySocket,
-        failure_count: &mut u32,
-    ) -> Disconnect {
+    /// Serves `connection`, and those that the tab moves to.
+    async fn serve_connection(&self, tab_index: usize, connection: Connection, order: &mut GatewayOrder) -> Disconnect {
+        let Connection { mut socket, gateway_index } = connection;
+        self.borrow_session().viewers.tabs[tab_index].gateway_index = gateway_index;
+        // The handshake of a move, during which `socket` still delivers.
+        let mut successor = None;
+        // The previous socket, which keeps the tab's views open until it has resumed.
+        let mut predecessor = None;
+        let start_move = |order: &mut GatewayOrder, delay| {
+            Box::pin(self.attempt_connection(
+                tab_index,
+                order.take_attempt(&self.primary.endpoints.gateway_urls),
+                delay,
+            ))
+        };
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
         let mut sent_sync_version = None;
         let cause = loop {
@@ -112,15 +135,37 @@ impl SessionHandle {
                     .exchange_messages(|text, arrival_time| self.handle_tab_message(tab_index, text, arrival_time))
                     .await
             };
-            tokio::select! {
+            let handshake_outcome = tokio::select! {
                 biased;
-                () = wakeup.notified() => {}
-                result = exchange_messages => if result.is_err() { break Disconnect::Failed },
+                () = wakeup.notified() => None,
+                Some(outcome) = OptionFuture::from(successor.as_mut()) => Some(outcome),
+                result = exchange_messages => if result.is_ok() { None } else { break Disconnect::Failed },
+            };
+            let tab = &mut self.borrow_session().viewers.tabs[tab_index];
+            match handshake_outcome {
+                Some(Some(Connection { socket: next_socket, gateway_index })) => {
+                    predecessor = Some(Box::new(std::mem::replace(&mut socket, next_socket)));
+                    successor = None;
+                    sent_sync_version = None;
+                    order.is_move_requested = false;
+                    tab.gateway_index = gateway_index;
+                    tab.client.handle_disconnect();
+                }
+                Some(None) => {
+                    let delay = order.record_failure();
+                    successor = Some(start_move(order, delay));
+                }
+                None => {}
             }
-            if *failure_count > 0
-                && self.borrow_session().viewers.tabs[tab_index].client.get_current_version().is_some()
-            {
-                *failure_count = 0;
+            if let Some(route) = tab.client.route.take() {
+                order.set_route(route);
+            }
+            if order.is_move_requested && successor.is_none() {
+                successor = Some(start_move(order, Duration::ZERO));
+            }
+            if tab.client.get_current_version().is_some() {
+                order.record_success();
+                drop(predecessor.take());
             }
         };
         let Session { checker, viewers, .. } = &mut *self.borrow_session();

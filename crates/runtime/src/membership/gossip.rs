@@ -114,6 +114,12 @@ impl Gossip {
         }
     }
 
+    pub fn set_public_host(&mut self, public_host: Option<String>) {
+        let generation = self.get_identity().generation + 1;
+        let identity = Identity { public_host, generation, ..self.get_identity().clone() };
+        log_error(self.swim.change_identity(identity, &mut self.output));
+    }
+
     fn replace_identity(&mut self, state: NodeState, generation: u64) {
         let identity = Identity { state, generation, ..self.get_identity().clone() };
         log_error(self.swim.change_identity(identity, &mut self.output));

@@ -39,6 +39,8 @@ pub(crate) struct Identity {
     pub role: Role,
     pub address: SocketAddr,
     pub state: NodeState,
+    /// See `GatewayMember::public_host`.
+    pub public_host: Option<String>,
 }
 
 impl Identity {
@@ -55,6 +57,7 @@ impl Identity {
             role,
             address,
             state,
+            public_host: None,
         }
     }
 }

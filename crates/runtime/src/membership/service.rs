@@ -78,6 +78,15 @@ impl MembershipService {
         gossip.list_live_nodes().filter(|node| node.id != gossip.get_identity().id).cloned().collect()
     }
 
+    /// Includes this node, if it is a gateway.
+    pub fn list_gateways(&self) -> Vec<livejoin_cluster::GatewayMember> {
+        super::view::list_gateways(&self.gossip.borrow())
+    }
+
+    pub fn set_public_host(&self, public_host: Option<String>) {
+        self.update_gossip(|gossip| gossip.set_public_host(public_host));
+    }
+
     pub fn get_state(&self) -> NodeState {
         self.gossip.borrow().get_identity().state
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Member, MemberState, Role};
+use livejoin_cluster::{GatewayMember, Member, MemberState, Role};
 
 use super::gossip::Gossip;
 use super::identity::{Identity, NodeState};
@@ -66,6 +66,11 @@ impl EngineView {
 
 fn list_engines(gossip: &Gossip) -> impl Iterator<Item = &Identity> {
     gossip.list_live_nodes().filter(|node| node.role == Role::Engine)
+}
+
+pub(super) fn list_gateways(gossip: &Gossip) -> Vec<GatewayMember> {
+    let gateways = gossip.list_live_nodes().filter(|node| node.role == Role::Gateway);
+    gateways.map(|it| GatewayMember { node: build_member(it, true), public_host: it.public_host.clone() }).collect()
 }
 
 fn build_member(engine: &Identity, has_ready_engine: bool) -> Member {

@@ -221,6 +221,7 @@ impl Tab {
             reset_differences,
             suspension,
             outcome_unknown: true,
+            move_count: None,
         }];
         self.request_subscriptions(0);
         self.send_messages(cluster);

@@ -378,7 +378,10 @@ impl Cluster {
         let token = sign_token(json!({"exp": 3600, "list_id": 0}));
         let reset_differences = self.clients[index].accepts_reset_differences;
         let suspension = self.clients[index].accepts_suspension;
-        self.send_message(index, ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown: true });
+        self.send_message(
+            index,
+            ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown: true, move_count: None },
+        );
         let subscriptions = self.clients[index].subscriptions.iter();
         let subscriptions = subscriptions.map(|(&id, subscription)| subscription.create_request(id)).collect();
         self.send_message(index, ClientMessage::Subscribe { subscriptions });

@@ -1,0 +1,69 @@
+//! The order, pace and targets of the moves by which a gateway that shuts down hands over its WebSockets.
+//!
+//! A tab closes its connection once it has resumed elsewhere. So the unfinished moves measure how fast the other gateways and
+//! the engines take tabs, and a window of them sets the pace.
+//!
+//! Tabs go to the ready gateway with the fewest connections. In a rolling restart that is the one that has just restarted, so
+//! a tab moves about once, and not to a gateway whose turn is still to come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use crate::ConnectionId;
+
+/// The WebSockets are asked to move over at least this many ticks, unless they are few.
+const TICK_COUNT_MIN: usize = 100;
+const STEP_CONNECTION_COUNT_MIN: usize = 50;
+
+/// The unfinished moves are at most those of this many ticks.
+const WINDOW_TICK_COUNT: usize = 10;
+
+/// A connection that is still open this long after it was asked to move is closed. Its tab may be frozen.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Drain {
+    /// The WebSockets that have not been asked to move.
+    waiting_connections: Vec<ConnectionId>,
+    /// Those that have, each with its deadline.
+    moving_connections: VecDeque<(ConnectionId, Instant)>,
+    step_connection_count: usize,
+    /// The connection counts of the other ready gateways, by name. `None` until they are first reported.
+    pub peer_loads: Option<BTreeMap<String, u64>>,
+    /// Set one tick after the last connection was closed, so that its close frame is written.
+    pub is_finished: bool,
+}
+
+impl Drain {
+    /// Neighbors in `connections` move to the same gateway.
+    pub fn new(connections: Vec<ConnectionId>, has_peers: bool) -> Self {
+        Self {
+            step_connection_count: connections.len().div_ceil(TICK_COUNT_MIN).max(STEP_CONNECTION_COUNT_MIN),
+            waiting_connections: connections,
+            moving_connections: VecDeque::new(),
+            peer_loads: (!has_peers).then(BTreeMap::new),
+            is_finished: false,
+        }
+    }
+
+    /// Returns the connections to close: those whose move has timed out, or has no gateway left to go to.
+    pub fn take_failed_moves(&mut self, is_open: impl Fn(ConnectionId) -> bool, now: Instant) -> Vec<ConnectionId> {
+        self.moving_connections.retain(|(id, _)| is_open(*id));
+        let has_target = self.peer_loads.as_ref().is_some_and(|loads| !loads.is_empty());
+        let failed_count = self.moving_connections.partition_point(|(_, deadline)| *deadline <= now || !has_target);
+        self.moving_connections.drain(..failed_count).map(|(id, _)| id).collect()
+    }
+
+    /// Returns the connections that move in this tick, and the name of their target if any gateway is ready.
+    pub fn start_moves(&mut self, now: Instant) -> (Vec<ConnectionId>, Option<String>) {
+        let Some(peer_loads) = &mut self.peer_loads else { return Default::default() };
+        let free_count = WINDOW_TICK_COUNT * self.step_connection_count - self.moving_connections.len();
+        let move_count = self.step_connection_count.min(free_count).min(self.waiting_connections.len());
+        let ids = self.waiting_connections.split_off(self.waiting_connections.len() - move_count);
+        self.moving_connections.extend(ids.iter().map(|id| (*id, now + MOVE_TIMEOUT)));
+        let target_name = peer_loads.iter_mut().min_by_key(|(_, load)| **load).map(|(name, load)| {
+            *load += move_count as u64;
+            name.clone()
+        });
+        (ids, target_name)
+    }
+}

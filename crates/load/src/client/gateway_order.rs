@@ -1,0 +1,91 @@
+//! The order and the delays of a client's attempts to connect, as in the TypeScript client: the gateways of the newest
+//! `route` message, and then each of its URLs in turn.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use serde::Deserialize;
+
+const BACKOFF_INITIAL: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(15);
+
+/// The members of a `route` message.
+#[derive(Deserialize)]
+pub(crate) struct Route {
+    gateways: Vec<RouteEntry>,
+    #[serde(default, rename = "move")]
+    should_move: bool,
+}
+
+#[derive(Deserialize)]
+struct RouteEntry {
+    name: String,
+    host: Option<String>,
+}
+
+/// Where and how to connect.
+pub(crate) struct Attempt {
+    pub url_index: usize,
+    /// Lets a load balancer choose that gateway.
+    pub gateway_name: Option<String>,
+    /// How often all gateways have failed.
+    pub round_count: u32,
+    /// The member of `hello`.
+    pub move_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct GatewayOrder {
+    /// The least recently tried one first. Empty before the first attempt.
+    url_indexes: VecDeque<u16>,
+    route: VecDeque<RouteEntry>,
+    failure_count: u32,
+    move_count: u32,
+    /// Whether the current connection's gateway has asked for a move.
+    pub is_move_requested: bool,
+}
+
+impl GatewayOrder {
+    pub fn set_route(&mut self, route: Route) {
+        self.route = route.gateways.into();
+        self.move_count += u32::from(route.should_move && !self.is_move_requested);
+        self.is_move_requested |= route.should_move;
+    }
+
+    /// A single URL is taken for a load balancer that reaches every gateway.
+    pub fn take_attempt(&mut self, urls: &[String]) -> Attempt {
+        if self.url_indexes.is_empty() {
+            self.url_indexes.extend(0..urls.len() as u16);
+            self.url_indexes.make_contiguous().shuffle(&mut rand::rng());
+        }
+        let target = std::iter::from_fn(|| self.route.pop_front()).find_map(|RouteEntry { name, host }| {
+            let is_match = |it: &u16| urls.len() == 1 || urls[usize::from(*it)].split('/').nth(2) == host.as_deref();
+            Some((self.url_indexes.iter().position(is_match)?, name))
+        });
+        let (rank, gateway_name) = target.unzip();
+        let url_index = self.url_indexes.remove(rank.unwrap_or(0)).expect("`urls` is not empty");
+        self.url_indexes.push_back(url_index);
+        Attempt {
+            url_index: url_index.into(),
+            gateway_name,
+            round_count: self.count_rounds(),
+            move_count: self.move_count,
+        }
+    }
+
+    /// Returns the delay before the next attempt: with full jitter, and doubled each time that all gateways have failed.
+    pub fn record_failure(&mut self) -> Duration {
+        let delay_max = BACKOFF_INITIAL.saturating_mul(1 << self.count_rounds().min(8)).min(BACKOFF_MAX);
+        self.failure_count += u32::from(!self.is_move_requested);
+        delay_max.mul_f64(rand::random())
+    }
+
+    pub fn record_success(&mut self) {
+        self.failure_count = 0;
+    }
+
+    fn count_rounds(&self) -> u32 {
+        self.failure_count / self.url_indexes.len().max(1) as u32
+    }
+}
