@@ -30,6 +30,8 @@ const RESUME_PENDING: Staleness = {
 };
 /** The longest delay of a one-shot answer for a first result. A connection that needs longer is stale. */
 const ANSWER_DELAY_MAX_MS = 2_000;
+/** Rows that have not resumed this long after a move become stale, before they are 2 s old. */
+const MOVE_RESUME_TIMEOUT_MS = 1_500;
 
 export interface ClientOptions {
   /** A gateway, such as `https://live.example.com`. Several are tried in turn, starting at a random one. */
@@ -81,6 +83,8 @@ export class LiveClient {
   /** From `stale` until `current` or the end of the connection. */
   #reportedStaleness: Staleness | undefined;
   #isGatewaySilent = false;
+  /** Set from a move until its rows have resumed or are stale. */
+  #moveTimer: ReturnType<typeof setTimeout> | undefined;
   #areRequestsScheduled = false;
 
   constructor({ url, token, WebSocket, suspension = true, heartbeatIntervalMs = 5_000 }: ClientOptions) {
@@ -241,6 +245,7 @@ export class LiveClient {
         this.#connection?.sendMessage({ type: "describe", previous: this.#store.seenVersion.highest });
         this.#finishChange();
       },
+      handleMove: () => this.#handleMove(),
       handleMessage: (message) => this.#handleMessage(message),
       handleSilence: (isSilent) => {
         this.#isGatewaySilent = isSilent;
@@ -289,12 +294,33 @@ export class LiveClient {
     }
   }
 
-  #handleDisconnect(state: ConnectionState, error: LiveError, isRefusal: boolean): void {
-    this.#state = state;
+  #resetConnectionState(): void {
     this.#reportedStaleness = undefined;
     this.#isGatewaySilent = false;
     this.#requestQueue.handleDisconnect();
     this.#resumeBuffer = new ResumeBuffer();
+  }
+
+  #handleMove(): void {
+    this.#resetConnectionState();
+    this.#store.handleMove();
+    this.#waiters.forgetRequests();
+    this.#moveTimer ??= setTimeout(() => {
+      this.#store.expireMove();
+      this.#finishChange();
+    }, MOVE_RESUME_TIMEOUT_MS);
+  }
+
+  #checkMove(): void {
+    if (this.#moveTimer === undefined || this.#store.hasMovingRows) return;
+    clearTimeout(this.#moveTimer);
+    this.#moveTimer = undefined;
+    this.#connection?.finishMove();
+  }
+
+  #handleDisconnect(state: ConnectionState, error: LiveError, isRefusal: boolean): void {
+    this.#state = state;
+    this.#resetConnectionState();
     this.#store.handleDisconnect(error, isRefusal);
     if (isRefusal) this.#waiters.rejectWaiters(error);
     else this.#waiters.forgetRequests();
@@ -312,6 +338,7 @@ export class LiveClient {
 
   #finishChange(): void {
     this.#sendRequests();
+    this.#checkMove();
     this.#updateStaleness();
     this.#store.notifyListeners();
     this.#listeners.notify(undefined);

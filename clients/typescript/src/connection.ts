@@ -1,12 +1,15 @@
 /**
  * Keeps one authenticated WebSocket open: reconnects with jittered backoff, refreshes the token, and detects a dead peer.
+ *
+ * When its gateway asks for a move, the socket keeps delivering until another one is open, and stays open until `finishMove`.
  */
 
 import { LiveError, wrapError } from "./error.js";
+import { GatewayOrder, type Target, formatSocketUrl } from "./gateway-order.js";
 import { HandshakeLimiter } from "./handshake-limiter.js";
 import { parseJson, stringifyJson } from "./json.js";
 import { HIDDEN_HEARTBEAT_INTERVAL_MS, Liveness } from "./liveness.js";
-import type { ClientMessage, ServerMessage } from "./protocol.js";
+import type { ClientMessage, RouteMessage, ServerMessage } from "./protocol.js";
 import type { TokenCache } from "./tokens.js";
 
 const BACKOFF_INITIAL_MS = 1_000;
@@ -39,6 +42,8 @@ export interface ConnectionOptions {
 
 export interface ConnectionHandlers {
   handleOpen(): void;
+  /** Precedes `handleOpen` if the new socket replaces a working one. */
+  handleMove(): void;
   /** An exception ends the connection with `protocol_violation`. */
   handleMessage(message: ServerMessage): void;
   /** Called with `true` if a heartbeat is overdue when the tab wakes, and with `false` after the next message. */
@@ -49,6 +54,7 @@ export interface ConnectionHandlers {
 
 /** One WebSocket, from the request for its token to its close. Times are from `Date.now()`. */
 interface Attempt {
+  readonly target: Target;
   socket?: Socket;
   /** Set with `socket`. */
   liveness?: Liveness;
@@ -60,26 +66,15 @@ interface Attempt {
   /** Whether the gateway may still apply the predecessor of `token`. */
   isRefreshPending?: boolean;
   isSilent?: boolean;
+  isMoveRequested?: boolean;
   firstMessageTime?: number;
   nextRefreshTime: number;
   /** The `interval_ms` of the newest `heartbeat` request. */
   requestedIntervalMs?: number;
 }
 
-/** Returns the first URL of each host, then the second one of each, and so on. A host's gateways fail together. */
-function interleaveHosts(urls: readonly URL[]): URL[] {
-  return urls
-    .map((url, index) => ({
-      url,
-      rank: urls.slice(0, index).filter(({ hostname }) => hostname === url.hostname).length,
-    }))
-    .sort((left, right) => left.rank - right.rank)
-    .map(({ url }) => url);
-}
-
 export class Connection {
-  /** In the order of attempts, starting with the current one. */
-  #urls: readonly URL[];
+  readonly #order: GatewayOrder;
   readonly #tokens: TokenCache;
   readonly #options: ConnectionOptions;
   readonly #handlers: ConnectionHandlers;
@@ -87,6 +82,11 @@ export class Connection {
   readonly #handshakeLimiter = new HandshakeLimiter();
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #attempt: Attempt | undefined;
+  /** The target of a move, until its socket is open. */
+  #successor: Attempt | undefined;
+  /** The origin of a move, which keeps the views open until they have resumed. */
+  #previousSocket: Socket | undefined;
+  #moveCount = 0;
   #failureCount = 0;
   #lastCheckTime = Date.now();
   #wasCheckLate = false;
@@ -95,11 +95,7 @@ export class Connection {
     this.#options = options;
     this.#tokens = options.tokens;
     this.#handlers = handlers;
-    // With one order for all clients, those of a failed gateway would all move to the same successor.
-    this.#urls = options.urls
-      .map((url) => ({ url, rank: Math.random() }))
-      .sort((left, right) => left.rank - right.rank)
-      .map(({ url }) => url);
+    this.#order = new GatewayOrder(options.urls);
     if (typeof document !== "undefined") {
       window.addEventListener("online", this.#handleWake);
       document.addEventListener("visibilitychange", this.#handleWake);
@@ -109,7 +105,7 @@ export class Connection {
 
   /** The gateway that is in use, or the next one to try. */
   get url(): URL {
-    return this.#urls[0] as URL;
+    return (this.#attempt?.target ?? this.#order.nextTarget).url;
   }
 
   get isOpen(): boolean {
@@ -142,6 +138,12 @@ export class Connection {
     }
   }
 
+  /** Closes the socket that the current one has replaced, if any. */
+  finishMove(): void {
+    this.#previousSocket?.close();
+    this.#previousSocket = undefined;
+  }
+
   close(): void {
     clearInterval(this.#checkTimer);
     clearTimeout(this.#reconnectTimer);
@@ -152,31 +154,35 @@ export class Connection {
     this.#dropAttempt();
   }
 
+  /** Starts the successor of the current attempt, if there is one. */
   #startAttempt(): void {
     clearTimeout(this.#reconnectTimer);
     const hasCachedToken = this.#tokens.getCachedToken() !== undefined;
-    const attempt = { hasCachedToken, nextRefreshTime: 0 };
-    this.#attempt = attempt;
+    const attempt = { target: this.#order.takeTarget(), hasCachedToken, nextRefreshTime: 0 };
+    if (this.#attempt) this.#successor = attempt;
+    else this.#attempt = attempt;
     this.#openSocket(attempt).catch((cause: unknown) => {
-      this.#failAttempt(attempt, wrapError(cause, "disconnected", `cannot connect to ${this.url.origin}`));
+      this.#failAttempt(attempt, wrapError(cause, "disconnected", `cannot connect to ${attempt.target.url.origin}`));
     });
   }
 
   async #openSocket(attempt: Attempt): Promise<void> {
+    const { url } = attempt.target;
     if (HandshakeLimiter.isNeeded(this.#options.socketClass))
-      await this.#handshakeLimiter.admitHandshake(this.url, this.#getRoundCount());
+      await this.#handshakeLimiter.admitHandshake(url, this.#getRoundCount());
     const initialToken = await this.#tokens.getUsableToken();
-    if (attempt !== this.#attempt) return;
+    if (attempt !== this.#attempt && attempt !== this.#successor) return;
     // The token function has failed, and the token is the previous one.
     if (this.#tokens.getCachedToken() === undefined) attempt.hasCachedToken = true;
     const { socketClass } = this.#options;
     // One message has all results of a version, which can exceed the 100 MiB that the `ws` package accepts by default.
     const socketOptions = socketClass === globalThis.WebSocket ? undefined : { maxPayload: 0 };
-    const socket = new socketClass(new URL("v1/live", this.url).href.replace(/^http/, "ws"), [], socketOptions);
+    const socket = new socketClass(formatSocketUrl(attempt.target), [], socketOptions);
     attempt.socket = socket;
     const liveness = new Liveness(this.#getHeartbeatIntervalMs(), this.#getRoundCount());
     attempt.liveness = liveness;
     socket.addEventListener("open", () => {
+      if (attempt === this.#successor) this.#promoteSuccessor();
       if (attempt !== this.#attempt) return;
       const token = attempt.refreshedToken ?? initialToken;
       attempt.token = token;
@@ -187,13 +193,14 @@ export class Connection {
         reset_differences: true,
         suspension: this.#options.suspension,
         outcome_unknown: true,
+        move_count: this.#moveCount,
       });
       this.#updateHeartbeats(attempt);
       this.#handlers.handleOpen();
     });
     socket.addEventListener("message", ({ data }) => this.#receiveMessage(attempt, String(data)));
     const handleEnd = (cause: string) => {
-      this.#failAttempt(attempt, new LiveError("disconnected", `the connection to ${this.url.origin} ${cause}`));
+      this.#failAttempt(attempt, new LiveError("disconnected", `the connection to ${url.origin} ${cause}`));
     };
     socket.addEventListener("error", () => handleEnd("failed"));
     socket.addEventListener("close", ({ code }) => handleEnd(`closed with code ${code}`));
@@ -210,21 +217,44 @@ export class Connection {
       attempt.firstMessageTime ??= Date.now();
       attempt.liveness?.handleResponse(text, message.type === "heartbeat" ? message.next_bytes : undefined);
       if (message.type === "refreshed") attempt.isRefreshPending = false;
-      if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
+      if (message.type === "route") this.#handleRoute(attempt, message);
+      else if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
       this.#reportSilence(attempt, false);
       this.#refreshDueToken(attempt);
     });
   }
 
+  #handleRoute(attempt: Attempt, { gateways, move }: RouteMessage): void {
+    this.#order.setRoute(gateways);
+    if (!move || attempt.isMoveRequested) return;
+    attempt.isMoveRequested = true;
+    this.#moveCount++;
+    this.#startAttempt();
+  }
+
+  #promoteSuccessor(): void {
+    this.finishMove();
+    this.#previousSocket = this.#attempt?.socket;
+    this.#attempt = this.#successor;
+    this.#successor = undefined;
+    this.#handlers.handleMove();
+  }
+
+  #scheduleAttempt(delayMaxMs: number): void {
+    clearTimeout(this.#reconnectTimer);
+    this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
+  }
+
   #failAttempt(attempt: Attempt, error: LiveError): void {
+    if (attempt === this.#successor) {
+      this.#dropSuccessor();
+      this.#scheduleAttempt(BACKOFF_INITIAL_MS);
+    }
     if (attempt !== this.#attempt) return;
     this.#dropAttempt();
     if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    if (this.#failureCount === 0) this.#urls = interleaveHosts(this.#urls);
-    const delayMaxMs = this.#getDelayMaxMs();
+    this.#scheduleAttempt(this.#getDelayMaxMs());
     this.#failureCount++;
-    this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
-    this.#urls = [...this.#urls.slice(1), this.url];
 
     const wasAccepted = attempt.firstMessageTime !== undefined;
     // A gateway that has answered has also stated its limits, and the next attempt keeps to them.
@@ -242,13 +272,13 @@ export class Connection {
   #getDelayMaxMs(): number {
     const roundCount = this.#getRoundCount();
     if (this.#failureCount > 0 && roundCount === 0)
-      return Math.min(BACKOFF_INITIAL_MS, FIRST_ROUND_DELAY_MAX_MS / this.#urls.length);
+      return Math.min(BACKOFF_INITIAL_MS, FIRST_ROUND_DELAY_MAX_MS / this.#options.urls.length);
     return Math.min(BACKOFF_INITIAL_MS * 2 ** roundCount, BACKOFF_MAX_MS);
   }
 
   /** A full gateway says nothing about the others, so delays and timeouts double only after all have been tried. */
   #getRoundCount(): number {
-    return Math.floor(this.#failureCount / this.#urls.length);
+    return Math.floor(this.#failureCount / this.#options.urls.length);
   }
 
   #getHeartbeatIntervalMs(): number {
@@ -284,6 +314,14 @@ export class Connection {
     const socket = this.#attempt?.socket;
     this.#attempt = undefined;
     socket?.close();
+    this.#dropSuccessor();
+    this.finishMove();
+  }
+
+  #dropSuccessor(): void {
+    const socket = this.#successor?.socket;
+    this.#successor = undefined;
+    socket?.close();
   }
 
   #checkAttempt(isProbeForced = false): void {
@@ -293,6 +331,8 @@ export class Connection {
     const timeoutMs = isLate && !this.#wasCheckLate ? undefined : attempt?.liveness?.findExpiredTimeoutMs();
     this.#lastCheckTime = now;
     this.#wasCheckLate = isLate;
+    if (this.#successor?.liveness?.findExpiredTimeoutMs() !== undefined)
+      this.#failAttempt(this.#successor, new LiveError("disconnected", "the handshake of a move timed out"));
     if (attempt && timeoutMs !== undefined) {
       const message = `${this.url.origin} did not answer within ${timeoutMs} ms`;
       this.#failAttempt(attempt, new LiveError("disconnected", message));

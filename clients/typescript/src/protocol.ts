@@ -38,7 +38,19 @@ export interface LogVersion {
   version: Version;
 }
 
+export interface RouteEntry {
+  name: string;
+  host?: string;
+}
+
+export interface RouteMessage {
+  type: "route";
+  gateways: RouteEntry[];
+  move?: boolean;
+}
+
 export type ServerMessage =
+  | RouteMessage
   | ResultsMessage
   | ({ type: "description"; log_tag: number } & GatewayLimits)
   | { type: "rewound" | "outcome_unknown"; version: Version }
@@ -66,7 +78,14 @@ export interface PositionGap {
 }
 
 export type ClientMessage =
-  | { type: "hello"; token: string; reset_differences: boolean; suspension: boolean; outcome_unknown: boolean }
+  | {
+      type: "hello";
+      token: string;
+      reset_differences: boolean;
+      suspension: boolean;
+      move_count: number;
+      outcome_unknown: boolean;
+    }
   | { type: "heartbeat"; interval_ms: number }
   | { type: "describe"; previous?: LogVersion }
   | { type: "refresh"; token: string }

@@ -25,6 +25,9 @@ export const LOADING_RESULT: LoadingResult = Object.freeze({ status: "loading" }
 
 const DISCONNECTED: Staleness = Object.freeze({ cause: "disconnected", message: "the client is not connected" });
 
+/** Holds rows that were `live` when a move began. They are still shown as `live`, until `expireMove`. */
+const MOVING: Staleness = Object.freeze({ cause: "disconnected", message: "the client moves to another gateway" });
+
 /** A subscription outlives its last listener by this long, so that a component that remounts finds its rows. */
 const RETENTION_MS = 1_000;
 
@@ -93,6 +96,10 @@ export class ResultStore {
   get hasUnresumedRows(): boolean {
     for (const { hold } of this.#subscriptionsByKey.values()) if (hold?.staleness === DISCONNECTED) return true;
     return false;
+  }
+
+  get hasMovingRows(): boolean {
+    return [...this.#subscriptionsByKey.values()].some(({ hold }) => hold?.staleness === MOVING);
   }
 
   /** Whether a first result that the connection is advancing has had to wait for more than one one-shot answer. */
@@ -237,19 +244,24 @@ export class ResultStore {
 
   /** Marks all rows as stale. With `isRefusal`, ends all subscriptions with `error` until the next connection. */
   handleDisconnect(error: LiveError, isRefusal: boolean): void {
-    this.#subscriptionsById.clear();
-    this.#endedIds.length = 0;
-    this.#connectionStaleness = this.#dueSyncVersion = undefined;
-    for (const subscription of this.#subscriptionsByKey.values()) {
-      Object.assign(subscription, { id: undefined, isRequestDue: true });
-      clearTimeout(subscription.refusalRetry?.timer);
-      cancelDeployRetry(subscription);
+    for (const subscription of this.#detachSubscriptions()) {
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
-      if (!subscription.result.rows) dropRows(subscription);
       if (isRefusal) this.#failSubscription(subscription, error);
       else this.#holdRows(subscription, DISCONNECTED);
     }
+  }
+
+  /** As `handleDisconnect`, but `live` results stay the same objects. */
+  handleMove(): void {
+    for (const subscription of this.#detachSubscriptions())
+      this.#holdRows(subscription, subscription.result.status === "live" ? MOVING : DISCONNECTED);
+  }
+
+  /** Marks the rows that have not resumed since a move as stale. */
+  expireMove(): void {
+    for (const subscription of this.#subscriptionsByKey.values())
+      if (subscription.hold?.staleness === MOVING) this.#holdRows(subscription, DISCONNECTED);
   }
 
   handleConnect(): void {
@@ -265,6 +277,20 @@ export class ResultStore {
       subscription.listeners.notify(undefined);
     }
     for (const reset of this.#resets.splice(0)) this.resetListeners.notify(reset);
+  }
+
+  /** Makes every subscription due for the next connection, and returns them all. */
+  #detachSubscriptions(): Iterable<Subscription> {
+    this.#subscriptionsById.clear();
+    this.#endedIds.length = 0;
+    this.#connectionStaleness = this.#dueSyncVersion = undefined;
+    for (const subscription of this.#subscriptionsByKey.values()) {
+      Object.assign(subscription, { id: undefined, isRequestDue: true });
+      clearTimeout(subscription.refusalRetry?.timer);
+      cancelDeployRetry(subscription);
+      if (!subscription.result.rows) dropRows(subscription);
+    }
+    return this.#subscriptionsByKey.values();
   }
 
   #takeDueEntries(limits: GatewayLimits, areLimitsConfirmed: boolean): SubscribeEntry[] {
@@ -372,10 +398,10 @@ export class ResultStore {
 
   /** Replaces the result if its rows or its staleness have changed. */
   #publishRows(subscription: Subscription): void {
-    const { rowSet, result } = subscription;
+    const { rowSet, result, hold } = subscription;
     if (!rowSet || subscription.minimumVersion) return;
     const { rows, keys } = rowSet;
-    const staleness = subscription.hold?.staleness ?? this.#connectionStaleness;
+    const staleness = hold && hold.staleness !== MOVING ? hold.staleness : this.#connectionStaleness;
     if (result.rows === rows && result.keys === keys && result.staleness === staleness) return;
     this.#setResult(
       subscription,

@@ -181,7 +181,14 @@ describe("subscriptions", () => {
     const [left, right] = [recordResults("first", { a: 1, b: 2n }), recordResults("first", { b: 2, a: 1 })];
     const socket = await acceptSocket();
     expect(await socket.takeMessages()).toEqual([
-      { type: "hello", token: "token", reset_differences: true, suspension: true, outcome_unknown: true },
+      {
+        type: "hello",
+        token: "token",
+        reset_differences: true,
+        suspension: true,
+        outcome_unknown: true,
+        move_count: 0,
+      },
       { type: "heartbeat", interval_ms: 5_000 },
       { type: "describe" },
       { type: "subscribe", subscriptions: [{ id: 1, query: "first", params: { a: 1, b: 2 } }] },

@@ -9,7 +9,7 @@ import type { Version } from "livejoin";
 import type { Browser, Page } from "puppeteer-core";
 import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
 
-import { postToPrimary, readManifest, signToken, startCluster } from "./support/cluster.js";
+import { deployQueries, postToPrimary, readManifest, signToken, startCluster } from "./support/cluster.js";
 import { launchWithPuppeteer } from "./support/processes.js";
 
 const SCHEMA = `CREATE TABLE cards (id bigint PRIMARY KEY, owner text NOT NULL, rank integer NOT NULL, title text, cost numeric);`;
@@ -23,8 +23,9 @@ const PAGE_SIZE = 10;
 
 let pageUrl: string;
 let nextCardId = 1;
+let deployedQueries = QUERIES;
 
-beforeAll(() => startCluster(SCHEMA, QUERIES));
+beforeAll(() => startCluster(SCHEMA, QUERIES, ["--log-servers=1", "--primaries=1", "--gateways=2"]));
 
 beforeAll(async () => {
   const entryPoints = [join(import.meta.dirname, "support/list-page.tsx")];
@@ -65,6 +66,30 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
     await page.goto(`${pageUrl}/?${params}`, { timeout: 120_000 });
     return page;
   }
+
+  test("a tab stays live through a rolling restart of the gateways and engines, and an additive deploy", async () => {
+    const owner = `${name} restart`;
+    const page = await openPage(owner);
+    await page.evaluate(() => void client.subscribe("titles", {}, ({ status }) => statuses.push(status)));
+    const ids: number[] = [];
+    async function addCard(): Promise<void> {
+      ids.push(nextCardId++);
+      await commitOperations([buildInsert({ id: ids.at(-1), owner })]);
+      await expect.poll(() => readIds(page)).toEqual(ids);
+    }
+    await addCard();
+    for (const [index, { role, pid, http_url }] of readManifest().nodes.entries()) {
+      if (role !== "gateway" && role !== "engine") continue;
+      process.kill(pid, "SIGTERM");
+      await expect.poll(() => readManifest().nodes[index]?.pid).not.toBe(pid);
+      await expect.poll(async () => (await fetch(`${http_url}/readyz`)).ok).toBe(true);
+      await addCard();
+    }
+    deployedQueries += `-- name: added_${name}\nSELECT id FROM cards WHERE owner = :jwt_sub;\n`;
+    deployQueries(deployedQueries);
+    await addCard();
+    expect(await page.evaluate(() => statuses.filter((status) => status !== "live"))).toEqual(["loading"]);
+  });
 
   test("a list that loads pages while rows move across them always shows the first rows of its version", async () => {
     const owner = `${name} paging`;

@@ -590,6 +590,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
+        self.services.directory.set_engines(members);
         self.services.engines.links.router.set_members(members, environment.get_time());
     }
 

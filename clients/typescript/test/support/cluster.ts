@@ -1,5 +1,6 @@
 /** One `livejoin up` per test file. */
 
+import { execFileSync } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -7,7 +8,7 @@ import { join } from "node:path";
 import type { Version } from "livejoin";
 import { expect, vi } from "vitest";
 
-import { startLivejoin } from "./processes.js";
+import { BINARY_PATH, startLivejoin } from "./processes.js";
 
 const SECRETS = {
   LIVEJOIN_JWT_SECRET: "a JWT secret for tests, with 32 bytes or more",
@@ -17,24 +18,32 @@ const SECRETS = {
 interface Manifest {
   primary_urls: [string];
   gateway_urls: string[];
-  nodes: { role: string; pid: number }[];
+  nodes: { role: string; pid: number; http_url: string }[];
 }
 
 let directory: string;
 export const readManifest = () => JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")) as Manifest;
 
 /** Returns a function that stops the cluster. */
-export async function startCluster(schema: string, queries: string): Promise<() => Promise<void>> {
+export async function startCluster(
+  schema: string,
+  queries: string,
+  sizes = ["--log-servers=1", "--primaries=1", "--engines=1"],
+): Promise<() => Promise<void>> {
   directory = mkdtempSync(join(tmpdir(), "livejoin-client-"));
   writeFileSync(join(directory, "schema.sql"), schema);
   writeFileSync(join(directory, "queries.sql"), queries);
-  const sizes = ["--log-servers=1", "--primaries=1", "--engines=1"];
   const args = ["up", `--app=${directory}`, `--data-dir=${directory}`, "--port=0", ...sizes];
   const { stopProcess } = await startLivejoin(args, /livejoin is ready/, SECRETS);
   return async () => {
     await stopProcess();
     rmSync(directory, { recursive: true });
   };
+}
+
+export function deployQueries(queries: string): void {
+  writeFileSync(join(directory, "queries.sql"), queries);
+  execFileSync(BINARY_PATH, ["deploy", `--app=${directory}`, `--data-dir=${directory}`], { env: SECRETS });
 }
 
 export function signToken(sub: string, lifetimeSeconds = 3_600): string {
