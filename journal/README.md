@@ -49,6 +49,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 
 ## Gateways and clients
 
+- [Routes: one rule for a tab's gateway](tab-routes.md)
 - [Fan-out in the gateway](gateway-fan-out.md)
 - [What a gateway's CPU time and tail consist of](gateway-cpu.md)
 - [Large results and floods in the gateway](gateway-isolation.md)

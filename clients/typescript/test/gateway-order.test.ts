@@ -93,3 +93,7 @@ test("a route cannot add a host to the client's URLs", async () => {
   const { successor } = await startMove(["ws://first", "ws://second"], "unlisted");
   expect(successor.url).toBe("ws://second/v1/live");
 });
+
+test.fails("N200: without a route, a tab leaves a lost machine with several host names within 10 s", async () => {
+  expect(await measureFailoverMs(["ws://lost0", "ws://lost1", "ws://other"])).toBeLessThan(RECOVERY_LIMIT_MS);
+});
