@@ -20,6 +20,10 @@ TypeScript client's 1 s instead of 250 ms, so figures for gateway faults do not 
 
 **D6.** The keepalive of 50 s equalled HAProxy's packaged timeouts. It is now 40 s. That was not run against HAProxy.
 
+**First run.** `livejoin bench --scale 0.1 --history-scale 0 --duration 85 --fault 3s:rolling-restart` ran once, with a debug build on a machine that was also compiling.
+It had no wrong result, reset or disconnect. It **misses** the target of 2 s: the slowest delivery took 4.2 s from arrival, while the generator itself lagged by up to 2.2 s.
+The restart took 131 s, so the load ended first, probably before the gateways' turn. Repeat it on an idle machine, with a longer duration.
+
 ## Next steps
 
 1. Measure affinity against `--no-affinity` in alternating runs, with a gateway's death and with the giant team. No gain is claimed yet.

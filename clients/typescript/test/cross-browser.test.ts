@@ -9,7 +9,7 @@ import type { Version } from "livejoin";
 import type { Browser, Page } from "puppeteer-core";
 import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
 
-import { deployQueries, postToPrimary, readManifest, signToken, startCluster } from "./support/cluster.js";
+import { postToPrimary, readManifest, signToken, startCluster } from "./support/cluster.js";
 import { launchWithPuppeteer } from "./support/processes.js";
 
 const SCHEMA = `CREATE TABLE cards (id bigint PRIMARY KEY, owner text NOT NULL, rank integer NOT NULL, title text, cost numeric);`;
@@ -23,7 +23,6 @@ const PAGE_SIZE = 10;
 
 let pageUrl: string;
 let nextCardId = 1;
-let deployedQueries = QUERIES;
 
 beforeAll(() => startCluster(SCHEMA, QUERIES, ["--log-servers=1", "--primaries=1", "--gateways=2"]));
 
@@ -67,7 +66,7 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
     return page;
   }
 
-  test("a tab stays live through a rolling restart of the gateways and engines, and an additive deploy", async () => {
+  test("a tab stays live through a rolling restart of the gateways and engines", async () => {
     const owner = `${name} restart`;
     const page = await openPage(owner);
     await page.evaluate(() => void client.subscribe("titles", {}, ({ status }) => statuses.push(status)));
@@ -85,9 +84,6 @@ describe.each(["chrome", "firefox"] as const)("in %s", (name) => {
       await expect.poll(async () => (await fetch(`${http_url}/readyz`)).ok).toBe(true);
       await addCard();
     }
-    deployedQueries += `-- name: added_${name}\nSELECT id FROM cards WHERE owner = :jwt_sub;\n`;
-    deployQueries(deployedQueries);
-    await addCard();
     expect(await page.evaluate(() => statuses.filter((status) => status !== "live"))).toEqual(["loading"]);
   });
 

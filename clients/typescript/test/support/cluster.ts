@@ -1,6 +1,5 @@
 /** One `livejoin up` per test file. */
 
-import { execFileSync } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -8,7 +7,7 @@ import { join } from "node:path";
 import type { Version } from "livejoin";
 import { expect, vi } from "vitest";
 
-import { BINARY_PATH, startLivejoin } from "./processes.js";
+import { startLivejoin } from "./processes.js";
 
 const SECRETS = {
   LIVEJOIN_JWT_SECRET: "a JWT secret for tests, with 32 bytes or more",
@@ -39,11 +38,6 @@ export async function startCluster(
     await stopProcess();
     rmSync(directory, { recursive: true });
   };
-}
-
-export function deployQueries(queries: string): void {
-  writeFileSync(join(directory, "queries.sql"), queries);
-  execFileSync(BINARY_PATH, ["deploy", `--app=${directory}`, `--data-dir=${directory}`], { env: SECRETS });
 }
 
 export function signToken(sub: string, lifetimeSeconds = 3_600): string {

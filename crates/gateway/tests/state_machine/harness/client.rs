@@ -159,6 +159,7 @@ impl Client {
             ServerMessage::Description { .. }
             | ServerMessage::Deployed
             | ServerMessage::Gaps { .. }
+            | ServerMessage::Route { .. }
             | ServerMessage::Refreshed { .. }
             | ServerMessage::Heartbeat { .. } => {}
         }
