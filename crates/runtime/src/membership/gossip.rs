@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::{Duration, Instant};
 
-use foca::{AccumulatingRuntime, Codec, Foca, NoCustomBroadcast, OwnedNotification, PeriodicParams, State};
+use foca::{AccumulatingRuntime, Codec, Foca, NoCustomBroadcast, OwnedNotification, PeriodicParams, Runtime, State};
 use livejoin_protocol::versioning::{ProtocolRange, ProtocolVersion};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -139,8 +139,16 @@ impl Gossip {
         }
     }
 
+    /// Tells every member directly. One that missed the gossip would take the shutdown for a failure.
     pub fn leave_cluster(&mut self) {
-        log_error(self.swim.leave_cluster(&mut self.output));
+        let mut output = AccumulatingRuntime::new();
+        log_error(self.swim.leave_cluster(&mut output));
+        let Some((_, datagram)) = output.to_send() else { return };
+        let mut body = &datagram[..];
+        let header = self.codec.decode_header(&mut body).expect("this codec has encoded the header");
+        for member in self.swim.iter_members().map(Entry::id) {
+            self.output.send_to(member.clone(), &self.codec.encode_datagram(header.clone(), member, body));
+        }
     }
 
     pub fn handle_datagram(&mut self, datagram: &[u8]) {
@@ -157,10 +165,7 @@ impl Gossip {
         if !is_stale || !matches!(header.message, foca::Message::Ping(_)) {
             return None;
         }
-        let (header, mut readdressed) = (foca::Header { dst: identity.clone(), ..header }, Vec::new());
-        self.codec.encode_header(&header, &mut readdressed).ok()?;
-        readdressed.extend_from_slice(datagram);
-        Some(readdressed)
+        Some(self.codec.encode_datagram(header, identity, datagram))
     }
 
     /// Fires the timers that are due, and returns the next deadline. Call it after every input.
@@ -178,8 +183,13 @@ impl Gossip {
         while let Some(notification) = self.output.to_notify() {
             self.has_changed = true;
             match notification {
-                OwnedNotification::MemberUp(member) | OwnedNotification::Rename(_, member) => {
-                    self.start_history.record_member(member, now);
+                OwnedNotification::MemberUp(member) => self.start_history.record_member(member, now),
+                // The new identity may be a tombstone.
+                OwnedNotification::Rename(_, member) => {
+                    self.start_history.record_member(member.clone(), now);
+                    if self.list_live_nodes().all(|node| node.id != member.id) {
+                        self.start_history.record_departure(&member.name, member.state, now);
+                    }
                 }
                 OwnedNotification::MemberDown(member) => {
                     self.start_history.record_departure(&member.name, member.state, now)

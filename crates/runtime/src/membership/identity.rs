@@ -111,6 +111,12 @@ impl GossipCodec {
         self.version.set(self.get_version().max(version));
     }
 
+    /// Returns a datagram for `destination`, from the header and the encoded `body` of one for another identity.
+    pub fn encode_datagram(&self, header: foca::Header<Identity>, destination: &Identity, body: &[u8]) -> Vec<u8> {
+        let (header, version) = (foca::Header { dst: destination.clone(), ..header }, self.get_version());
+        [&encode_value(&(version, header), version), body].concat()
+    }
+
     fn write_value(&self, value: &impl Serialize, buffer: impl BufMut) -> std::io::Result<()> {
         let version = self.get_version();
         buffer.writer().write_all(&encode_value(&(version, value), version))
