@@ -226,6 +226,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         })
     }
 
+    /// As `start_query`, but the result is sent as a message, and so is each later one.
+    pub fn start_event_stream(
+        &mut self,
+        environment: &dyn Environment,
+        token: &str,
+        request: QueryRequest,
+    ) -> Result<ConnectionId, ClientError> {
+        self.start_query(environment, token, request).inspect(|&id| self.connections[id].is_streaming = true)
+    }
+
     /// Applies one text message of a WebSocket.
     pub fn handle_client_message(&mut self, environment: &dyn Environment, id: ConnectionId, text: &str) {
         self.read_clocks(environment);
@@ -303,7 +313,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if let Err(Termination::Error(error)) = &outcome {
             services.append_error(None, error.clone());
         }
-        if services.output.get_message_count() > 0 && connection.kind == ConnectionKind::WebSocket {
+        if services.output.get_message_count() > 0 && connection.kind != ConnectionKind::Query {
             let byte_count = services.output.get_byte_count();
             if byte_count >= ANNOUNCED_BYTES_MIN && connection.heartbeat.interval_ms > 0 && outcome.is_ok() {
                 services.output.prepend_message(&ServerMessage::Heartbeat { next_bytes: Some(byte_count) });
@@ -620,7 +630,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
-        let sockets = self.connections.iter().filter(|(_, connection)| connection.kind == ConnectionKind::WebSocket);
+        let sockets = self.connections.iter().filter(|(_, connection)| connection.kind != ConnectionKind::Query);
         let mut ids = Vec::from_iter(sockets.map(|(id, _)| id));
         ids.sort_by_cached_key(|id| self.connections[*id].partition);
         self.drain = Some(Drain::new(ids, self.services.directory.list_peers().next().is_some()));

@@ -142,6 +142,12 @@ impl MessageBuffer {
         self.end_offsets.push(self.bytes.len());
     }
 
+    /// Appends an encoded object. The other messages must be finished.
+    pub(crate) fn append_json_message(&mut self, json: &[u8]) {
+        self.bytes.extend_from_slice(json);
+        self.end_offsets.push(self.bytes.len());
+    }
+
     /// Inserts `message` before all others, which must be finished.
     pub(crate) fn prepend_message(&mut self, message: &ServerMessage) {
         let mut bytes = Vec::new();

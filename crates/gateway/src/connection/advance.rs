@@ -259,15 +259,15 @@ impl Connection {
         group_index: usize,
         version: Version,
     ) -> Result<(), Termination> {
-        if self.kind == ConnectionKind::Query {
+        if self.kind != ConnectionKind::WebSocket {
             let subscription = &self.pending_groups[group_index].subscriptions[0];
-            return Err(match subscription.find_error(&services.engines, version) {
-                Some(error) => Termination::Error(error),
-                None => {
-                    let body = subscription.encode_rows(services, version)?.into();
-                    Termination::Answered(services.engines.subjects.charge_bytes(self.id, body))
-                }
-            });
+            subscription.find_error(&services.engines, version).map_or(Ok(()), Err)?;
+            let body = subscription.encode_rows(services, version)?;
+            if !self.is_streaming {
+                return Err(Termination::Answered(services.engines.subjects.charge_bytes(self.id, body.into())));
+            }
+            self.send_event(services, &body, version);
+            return Ok(());
         }
         if !self.active_subscriptions.is_empty() {
             self.send_update(services, version)?;
@@ -346,6 +346,9 @@ impl Connection {
 
     /// Brings the active subscriptions to `version`. At the connection's own version it can only end subscriptions.
     fn send_update(&mut self, services: &mut Services, version: Version) -> Result<(), Termination> {
+        if self.kind == ConnectionKind::EventStream {
+            return self.advance_event_stream(services, version);
+        }
         end_failed_subscriptions(services, &mut self.active_subscriptions, version);
         if Some(version) <= self.version {
             for subscription in &mut self.active_subscriptions {

@@ -59,7 +59,7 @@ impl Connection {
     pub(super) fn unbind_premature_subscriptions(&mut self, services: &mut Services, subscriber: &Subscriber) {
         for group in &mut self.pending_groups {
             let version = match self.kind {
-                ConnectionKind::WebSocket => group.resume_version,
+                ConnectionKind::WebSocket | ConnectionKind::EventStream => group.resume_version,
                 ConnectionKind::Query => group.minimum_version.max(self.previous_version),
             };
             if services.filter_unreached_version(version).is_none() {

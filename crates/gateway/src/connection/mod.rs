@@ -3,6 +3,7 @@
 mod advance;
 mod binding;
 mod catch_up;
+mod event_stream;
 mod failure_retry;
 mod guard_age;
 mod heartbeat;
@@ -99,6 +100,8 @@ pub(crate) enum ConnectionKind {
     WebSocket,
     /// Has one subscription, and ends with its first result.
     Query,
+    /// A `Query` with `is_streaming`, after its first result.
+    EventStream,
 }
 
 /// A verified token. The claims stay JSON text, which takes a fraction of the memory of a map.
@@ -162,6 +165,7 @@ impl PendingGroup {
 pub(crate) struct Connection {
     id: ConnectionId,
     pub kind: ConnectionKind,
+    pub is_streaming: bool,
     credentials: Option<Credentials>,
     accepts_reset_differences: bool,
     accepts_suspension: bool,
@@ -208,6 +212,7 @@ impl Connection {
         let mut connection = Self {
             id,
             kind,
+            is_streaming: false,
             credentials: None,
             accepts_reset_differences: false,
             accepts_suspension: false,

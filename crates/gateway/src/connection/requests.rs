@@ -92,6 +92,9 @@ impl Connection {
             services.output.append_message(&ServerMessage::Deployed);
         }
         self.rebind_subscriptions(services);
+        if self.kind == ConnectionKind::EventStream && self.iter_subscriptions().next().is_none() {
+            return Err(Termination::Reconnect("a deploy ended the subscription"));
+        }
         if self.kind == ConnectionKind::Query {
             self.restore_unbound_query();
             if self.pending_groups.is_empty() && self.unbound_query.is_none() {

@@ -214,6 +214,12 @@ impl Subscription {
         engines.get_failure(self.result).map(|failure| failure.error.clone())
     }
 
+    /// Returns whether the result at `version` differs from the client's.
+    pub fn has_changed(&self, engines: &Engines, version: Version) -> bool {
+        let last_change = engines.read_changes(self.result, version).1.last();
+        last_change.is_some_and(|change| Some(change.handle) != engines.get_client_handle(self.result))
+    }
+
     /// Reports the error at `version` and closes the cursors, if there is one. Returns whether there was.
     pub fn end_if_failed(&self, services: &mut Services, version: Version) -> bool {
         let Some(error) = self.find_error(&services.engines, version) else { return false };

@@ -1,4 +1,4 @@
-//! The HTTP endpoints for clients: the WebSocket handshake and one-shot queries.
+//! The HTTP endpoints for clients: the WebSocket handshake, one-shot queries and server-sent events.
 //!
 //! Every origin is allowed. Credentials are explicit tokens and never cookies, so a foreign page gains nothing.
 
@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Either, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::server::conn::http1;
@@ -18,13 +18,14 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use livejoin_data::escape_reserved_keys;
 use livejoin_protocol::client::error_code;
 use serde_json::json;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 
 use super::Server;
 use super::descriptors::Registration;
+use super::event_stream::{EventStreamBody, QueryOutput};
 use super::stream::ClientStream;
 use super::websocket::serve_websocket;
-use crate::{ClientError, ConnectionId, Termination};
+use crate::{ClientError, ConnectionId, Gateway, Termination};
 
 /// Applies to the header of a connection's first request, and to each body.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,7 +39,9 @@ const HEADER_BYTES_MAX: usize = 64 << 10;
 const NOT_FOUND: &str = "not_found";
 const METHOD_NOT_ALLOWED: &str = "method_not_allowed";
 
-type Response = hyper::Response<Full<Bytes>>;
+const EVENT_STREAM_TYPE: &str = "text/event-stream";
+
+type Response = hyper::Response<Either<Full<Bytes>, EventStreamBody>>;
 
 pub(super) async fn serve_http(server: &Rc<Server>, stream: ClientStream, registration: &Registration<'_>) {
     let has_request = Cell::new(false);
@@ -78,8 +81,9 @@ async fn handle_request(server: Rc<Server>, request: Request<Incoming>) -> Resul
 fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<Response, ClientError> {
     // First, since the TypeScript client sends a plain GET to learn whether a handshake would be admitted.
     server.gateway.inspect_node(|gateway| gateway.check_admission())?;
-    let response = tungstenite::handshake::server::create_response_with_body(&request, Full::default)
-        .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+    let response =
+        tungstenite::handshake::server::create_response_with_body(&request, || Either::Left(Full::default()))
+            .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
     let upgrade = hyper::upgrade::on(request);
     tokio::task::spawn_local(async move {
         if let Ok(upgraded) = upgrade.await {
@@ -94,12 +98,18 @@ fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<
 }
 
 /// Cancels a query when its HTTP connection closes.
-struct RunningQuery<'a> {
-    server: &'a Server,
+pub(super) struct RunningQuery {
+    server: Rc<Server>,
     id: ConnectionId,
 }
 
-impl Drop for RunningQuery<'_> {
+impl RunningQuery {
+    pub fn report_writable(&self) {
+        self.server.gateway.call(|gateway, _| gateway.handle_client_writable(self.id));
+    }
+}
+
+impl Drop for RunningQuery {
     fn drop(&mut self) {
         self.server.gateway.call(|gateway, _| {
             gateway.handle_client_closed(self.id);
@@ -108,7 +118,7 @@ impl Drop for RunningQuery<'_> {
     }
 }
 
-async fn run_query(server: &Server, request: Request<Incoming>) -> Result<Response, ClientError> {
+async fn run_query(server: &Rc<Server>, request: Request<Incoming>) -> Result<Response, ClientError> {
     let (head, body) = request.into_parts();
     let credentials = head.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let (_, token) = credentials
@@ -118,13 +128,23 @@ async fn run_query(server: &Server, request: Request<Incoming>) -> Result<Respon
     let text = str::from_utf8(&body).map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
     let request = serde_json::from_str(&escape_reserved_keys(text))
         .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
-    let (sender, receiver) = oneshot::channel();
-    let _query = server.gateway.call(|gateway, environment| {
-        let id = gateway.start_query(environment, token, request)?;
+    let mut media_ranges = head.headers.get_all(header::ACCEPT).iter().flat_map(|value| value.to_str());
+    let is_streaming = media_ranges.any(|text| text.to_ascii_lowercase().contains(EVENT_STREAM_TYPE));
+    let (sender, mut outputs) = mpsc::unbounded_channel();
+    let query = server.gateway.call(|gateway, environment| {
+        let start = if is_streaming { Gateway::start_event_stream } else { Gateway::start_query };
+        let id = start(gateway, environment, token, request)?;
         gateway.get_transport_mut().queries.insert(id, sender);
-        Ok::<_, ClientError>(RunningQuery { server, id })
+        Ok::<_, ClientError>(RunningQuery { server: server.clone(), id })
     })?;
-    match receiver.await.unwrap_or(Termination::Reconnect("the gateway has stopped")) {
+    let termination = match outputs.recv().await {
+        Some(QueryOutput::Events(events)) => {
+            return Ok(create_stream_response(EventStreamBody { query, first_events: Some(events), outputs }));
+        }
+        Some(QueryOutput::Termination(termination)) => termination,
+        None => Termination::Reconnect("the gateway has stopped"),
+    };
+    match termination {
         Termination::Answered(body) => Ok(create_json_response(StatusCode::OK, body)),
         Termination::Error(error) => Err(error),
         Termination::Reconnect(cause) => Err(ClientError::new(error_code::UNAVAILABLE, cause)),
@@ -140,13 +160,23 @@ async fn read_body(body: Incoming, max_bytes: usize) -> Result<Bytes, ClientErro
     }
 }
 
+fn create_stream_response(body: EventStreamBody) -> Response {
+    hyper::Response::builder()
+        .header(header::CONTENT_TYPE, EVENT_STREAM_TYPE)
+        .header(header::CACHE_CONTROL, "no-store")
+        // nginx would otherwise hold the events in its buffer.
+        .header("x-accel-buffering", "no")
+        .body(Either::Right(body))
+        .expect("the headers are valid")
+}
+
 fn create_preflight_response() -> Response {
     hyper::Response::builder()
         .status(StatusCode::NO_CONTENT)
         .header(header::ACCESS_CONTROL_ALLOW_METHODS, "POST")
         .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
         .header(header::ACCESS_CONTROL_MAX_AGE, "86400")
-        .body(Full::default())
+        .body(Either::Left(Full::default()))
         .expect("the headers are valid")
 }
 
@@ -173,6 +203,6 @@ fn create_json_response(status: StatusCode, body: Bytes) -> Response {
         .status(status)
         .header(header::CONTENT_TYPE, "application/json")
         .header(header::CACHE_CONTROL, "no-store")
-        .body(body.into())
+        .body(Either::Left(body.into()))
         .expect("the headers are valid")
 }

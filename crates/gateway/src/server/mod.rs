@@ -1,6 +1,7 @@
 //! The gateway's I/O shell: the client listener, on the same thread as the state machine.
 
 mod descriptors;
+mod event_stream;
 mod http;
 mod keys;
 mod log_servers;

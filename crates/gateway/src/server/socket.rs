@@ -15,10 +15,11 @@ use livejoin_data::prefetch_value;
 use livejoin_runtime::wake_after_io;
 use slotmap::SecondaryMap;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
+use super::event_stream::{KEEPALIVE_EVENT, QueryOutput, encode_events};
 use super::stream::ClientStream;
 use crate::output::RETAINED_BUFFER_BYTES;
 use crate::{ClientTransport, ConnectionId, MessageBuffer, Termination, TextPart, Writability};
@@ -129,7 +130,7 @@ impl io::Write for Socket {
 #[derive(Default)]
 pub(super) struct SocketTransport {
     pub sockets: SecondaryMap<ConnectionId, Rc<RefCell<Socket>>>,
-    pub queries: SecondaryMap<ConnectionId, oneshot::Sender<Termination>>,
+    pub queries: SecondaryMap<ConnectionId, mpsc::UnboundedSender<QueryOutput>>,
     frames: Vec<u8>,
 }
 
@@ -140,6 +141,10 @@ fn append_frame_header(frames: &mut Vec<u8>, opcode: OpCode, payload_length: usi
 
 impl ClientTransport for SocketTransport {
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability {
+        if let Some(sender) = self.queries.get(connection) {
+            _ = sender.send(QueryOutput::Events(encode_events(messages)));
+            return Writability::Blocked;
+        }
         let (mut socket, frames) = (self.sockets[connection].borrow_mut(), &mut self.frames);
         if messages.get_byte_count() > TURN_BYTES_MAX {
             socket.set_blocked();
@@ -169,6 +174,10 @@ impl ClientTransport for SocketTransport {
 
     /// An unsolicited pong is a heartbeat that the peer does not answer (RFC 6455, section 5.5.3).
     fn send_keepalive(&mut self, connection: ConnectionId) {
+        if let Some(sender) = self.queries.get(connection) {
+            _ = sender.send(QueryOutput::Events(KEEPALIVE_EVENT));
+            return;
+        }
         append_frame_header(&mut self.frames, OpCode::Control(Control::Pong), 0);
         self.sockets[connection].borrow_mut().write_bytes(&self.frames, Bytes::copy_from_slice);
         self.frames.clear();
@@ -180,7 +189,7 @@ impl ClientTransport for SocketTransport {
             socket.termination = Some(termination);
             socket.waker.wake_by_ref();
         } else if let Some(sender) = self.queries.remove(connection) {
-            _ = sender.send(termination);
+            _ = sender.send(QueryOutput::Termination(termination));
         }
     }
 }
