@@ -4,10 +4,12 @@ use std::fmt;
 
 use sqlparser::tokenizer::Location;
 
+use crate::query_directory::locate_line;
+
 /// A refusal of an application. Displays as `file:line:column: message`, followed by the line and a caret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct CompileError {
-    pub file_name: &'static str,
+    pub file_name: Box<str>,
     /// Starts at 1.
     pub line: usize,
     /// In characters. Starts at 1.
@@ -75,7 +77,15 @@ impl SqlError {
     pub fn attach_source(self, file_name: &'static str, text: &str) -> CompileError {
         let (line, column) = (self.location.line.max(1) as usize, self.location.column.max(1) as usize);
         let source_line = text.lines().nth(line - 1).unwrap_or_default().to_owned();
-        CompileError { file_name, line, column, message: self.message, source_line, other_errors: Box::default() }
+        let (file_name, line) = locate_line(file_name, text, line);
+        CompileError {
+            file_name: file_name.into(),
+            line,
+            column,
+            message: self.message,
+            source_line,
+            other_errors: Box::default(),
+        }
     }
 }
 

@@ -8,6 +8,8 @@ use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_
 use crate::defaults::DefaultDeclaration;
 use crate::error::{Result, SqlError, bail};
 use crate::query::has_claim_prefix;
+use crate::query_directory::{is_file_marker, locate_line};
+use crate::source::QUERIES_FILE_NAME;
 use crate::tokens::{TokenNormalizer, tokenize_text};
 
 /// After `-- allow:`, states that a query needs no claim and no guard, unless a query has this name.
@@ -45,11 +47,17 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
     let mut queries: Vec<QueryText> = Vec::new();
     let mut comments = Vec::new();
     let mut tokens = tokenize_text(text)?.into_iter();
+    // The queries of earlier files are complete.
+    let mut file_start_index = 0;
     while let Some(token) = tokens.next() {
         let location = token.span.start;
-        let (comment, error) = match (&token.token, queries.last_mut()) {
+        let (comment, error) = match (&token.token, queries[file_start_index..].last_mut()) {
+            (Token::Whitespace(Whitespace::SingleLineComment { comment, .. }), _) if is_file_marker(comment) => {
+                file_start_index = queries.len();
+                continue;
+            }
             (Token::Whitespace(Whitespace::SingleLineComment { comment, .. }), _) => {
-                match apply_annotation(&mut queries, comment, location, tokens.as_slice()) {
+                match apply_annotation(&mut queries, comment, location, text, tokens.as_slice()) {
                     Ok(true) => continue,
                     Err(error) if has_ascii_name_key(comment) => return Err(error),
                     outcome => (comment, outcome.err()),
@@ -105,6 +113,7 @@ fn apply_annotation(
     queries: &mut Vec<QueryText>,
     comment: &str,
     location: Location,
+    text: &str,
     following_tokens: &[TokenWithSpan],
 ) -> Result<bool> {
     let normalized_comment = normalize_comment(comment);
@@ -124,7 +133,8 @@ fn apply_annotation(
         None => return Ok(false),
         Some(Annotation::Name(name)) => {
             if let Some(other) = queries.iter().find(|query| query.name == name) {
-                bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
+                let (file_name, line) = locate_line(QUERIES_FILE_NAME, text, other.location.line as usize);
+                bail!(location, "query \"{name}\" is already defined at line {line} of {file_name}");
             }
             let (guard, declared_guard_parameters, is_public, tokens, normalized_tokens, error) = Default::default();
             queries.push(QueryText {

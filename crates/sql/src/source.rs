@@ -10,6 +10,7 @@ use toml::Spanned;
 
 use crate::error::{CompileError, Result, SqlError, bail};
 use crate::names::list_identifier_pairs;
+use crate::query_directory::read_queries;
 
 pub(crate) const SCHEMA_FILE_NAME: &str = "schema.sql";
 pub(crate) const QUERIES_FILE_NAME: &str = "queries.sql";
@@ -29,7 +30,7 @@ pub struct ApplicationSource {
 }
 
 impl ApplicationSource {
-    /// Reads `schema.sql`, `queries.sql` and the optional `livejoin.toml`. An error names the file's path.
+    /// Reads `schema.sql`, `queries.sql` or `queries/**/*.sql`, and the optional `livejoin.toml`. An error names the file's path.
     pub fn read_directory(directory: &Path) -> io::Result<Self> {
         Ok(Self { schema_sql: read_file(directory, SCHEMA_FILE_NAME)?, ..Self::read_with_optional_schema(directory)? })
     }
@@ -38,7 +39,7 @@ impl ApplicationSource {
     pub fn read_with_optional_schema(directory: &Path) -> io::Result<Self> {
         Ok(Self {
             schema_sql: read_optional_file(directory, SCHEMA_FILE_NAME)?.unwrap_or_default(),
-            queries_sql: read_file(directory, QUERIES_FILE_NAME)?,
+            queries_sql: read_queries(directory)?,
             config_toml: read_optional_file(directory, CONFIG_FILE_NAME)?,
         })
     }
@@ -63,13 +64,13 @@ impl ApplicationSource {
     }
 }
 
-fn read_file(directory: &Path, file_name: &str) -> io::Result<String> {
+pub(crate) fn read_file(directory: &Path, file_name: &str) -> io::Result<String> {
     let path = directory.join(file_name);
     std::fs::read_to_string(&path)
         .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
 }
 
-fn read_optional_file(directory: &Path, file_name: &str) -> io::Result<Option<String>> {
+pub(crate) fn read_optional_file(directory: &Path, file_name: &str) -> io::Result<Option<String>> {
     match read_file(directory, file_name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
