@@ -18,6 +18,7 @@ mod interval;
 mod json;
 mod jsonb;
 mod key;
+mod mutations;
 mod names;
 mod numeric;
 mod prefetch;
@@ -53,6 +54,7 @@ pub use functions::{Builtin, RegularExpression, SetColumn, resolve_percentile, r
 pub use json::{append_json, append_json_row, append_json_string, parse_json};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
+pub use mutations::{ClientMutation, MUTATION_TABLE, get_mutation_table};
 pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName, truncate_name};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};

@@ -158,6 +158,9 @@ impl Schema {
         if id == crate::CLOCK_TABLE {
             return Some(crate::get_clock_table());
         }
+        if id == crate::MUTATION_TABLE {
+            return Some(crate::get_mutation_table());
+        }
         let search = |id| self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|index| &self.tables[index]);
         search(id).or_else(|| search(self.get_routing(id)?.route.table))
     }

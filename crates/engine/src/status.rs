@@ -38,7 +38,7 @@ impl Engine {
 
     fn export_query_work(&mut self) {
         let Some(Replica { views, dataflow, .. }) = &mut self.replica else { return };
-        for (fingerprint, state) in &mut views.queries {
+        for (fingerprint, state) in views.queries.iter_mut().filter(|(_, state)| is_reported(state)) {
             let row_count = dataflow.get_processed_row_count(*fingerprint) + state.encoded_row_count;
             let increase = row_count - std::mem::replace(&mut state.exported_row_count, row_count);
             self.metrics.query_processed_rows.get_or_create(&[("query", state.query.name.clone())]).inc_by(increase);
@@ -86,7 +86,7 @@ impl Engine {
             "view_count": replica.views.get_view_count(),
             "standby_count": self.gateways.iter_standbys().count(),
             "gateway_count": self.gateways.links.len(),
-            "queries": replica.views.queries.values().map(describe_query).collect::<Vec<_>>(),
+            "queries": replica.views.queries.values().filter(|state| is_reported(state)).map(describe_query).collect::<Vec<_>>(),
             "busy_tenants": busy_tenants.map(describe_tenant).collect::<Vec<_>>(),
             "is_memory_exhausted": self.memory.pressure == MemoryPressure::Exhausted,
             "shard_lag_ms": shard_lag_ms,
@@ -113,6 +113,11 @@ impl Engine {
             "delayed_queries": query_names,
         })
     }
+}
+
+/// The built-in query is omitted until a client uses it.
+fn is_reported(state: &QueryState) -> bool {
+    state.fetch_count > 0 || state.query.name != livejoin_sql::MUTATION_QUERY_NAME
 }
 
 fn get_age_ms(since: Instant, now: Instant) -> u64 {

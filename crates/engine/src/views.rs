@@ -95,7 +95,7 @@ impl Views {
     /// Replaces the queries. The views of those that `application` lacks must have ended.
     pub fn set_queries(&mut self, application: &Application, log_tag: u32) {
         let mut previous = std::mem::take(&mut self.queries);
-        for query in application.list_queries() {
+        for query in application.iter_served_queries() {
             let state = previous.remove(&query.fingerprint).unwrap_or_else(|| QueryState {
                 query: query.clone(),
                 is_confined: false,

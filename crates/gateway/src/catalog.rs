@@ -55,7 +55,7 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     pub fn new(application: Application) -> Self {
-        let queries = application.list_queries().iter();
+        let queries = application.iter_served_queries();
         let prepare =
             |query: &Arc<Query>| (query.name.clone(), Arc::new(prepare_query(query, application.get_schema())));
         let prepared_queries = queries.map(prepare).collect();
@@ -67,7 +67,7 @@ impl Catalog {
 
     /// Returns each query with its fingerprint.
     pub fn list_prepared_queries(&self) -> impl Iterator<Item = (u64, Arc<PreparedQuery>)> {
-        let queries = self.application.list_queries().iter();
+        let queries = self.application.iter_served_queries();
         queries.map(|query| (query.fingerprint, self.prepared_queries[&query.name].clone()))
     }
 

@@ -10,9 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use livejoin_data::{Change, Schema};
+use livejoin_data::{Change, Schema, StreamId};
 use livejoin_progress::Version;
-use livejoin_writer::{ClockUpdate, KeyBuckets, LogWriter, Router, RowStore, UndoLog, update_clock};
+use livejoin_writer::{
+    ClockUpdate, KeyBuckets, LogWriter, MutationId, OpenCommit, Router, RowStore, UndoLog, delete_expired_keys,
+    update_clock,
+};
 
 use crate::idempotency::IdempotentRequest;
 use crate::transaction::{NetChange, Operations, WriteSet};
@@ -62,6 +65,20 @@ pub(crate) struct Context<'a> {
     pub now: Instant,
     /// The next commit takes it.
     pub clock_update: Option<ClockUpdate>,
+}
+
+impl OpenCommit for Context<'_> {
+    fn get_store(&self) -> &RowStore {
+        self.store
+    }
+
+    fn apply_change(&mut self, stream: StreamId, Change { key, row, .. }: Change<'_>) {
+        apply_change(self, NetChange { stream, key, row, compressed_row: None });
+    }
+
+    fn add_log_change(&mut self, stream: StreamId, change: Change<'_>) {
+        self.writer.add_change(stream, change);
+    }
 }
 
 impl Executor {
@@ -137,11 +154,16 @@ impl Executor {
         if self.is_suspended() {
             return Execution::Suspended;
         }
-        self.update_idempotency_keys(context, idempotency_key);
+        self.update_system_rows(context, idempotency_key, operations.mutation_id);
         Execution::Applied { version: context.writer.get_version(), operation_count: operations.get_count() }
     }
 
-    fn update_idempotency_keys(&mut self, context: &mut Context<'_>, idempotency_key: Option<IdempotentRequest>) {
+    fn update_system_rows(
+        &mut self,
+        context: &mut Context<'_>,
+        idempotency_key: Option<IdempotentRequest>,
+        mutation_id: Option<MutationId>,
+    ) {
         if let Some(request) = idempotency_key {
             let stream = self.buckets.choose_stream(context.store, context.writer.get_version(), context.now);
             self.version_row.clear();
@@ -149,12 +171,13 @@ impl Executor {
             let change = NetChange { stream, key: &request.key.0, row: Some(&self.version_row), compressed_row: None };
             apply_change(context, change);
         }
-        for _ in 0..KeyBuckets::EXPIRED_KEYS_PER_COMMIT {
-            if let Some((stream, key)) = self.buckets.take_expired_key(context.store, context.now) {
-                let change = NetChange { stream, key: &key, row: None, compressed_row: None };
-                apply_change(context, change);
-            }
+        let (version, partition_count, now) =
+            (context.writer.get_version(), context.schema.partition_count, context.now);
+        if let Some(id) = mutation_id {
+            id.write_rows(context, &mut self.buckets, version, partition_count, now);
         }
+        let key_count = usize::from(idempotency_key.is_some()) + usize::from(mutation_id.is_some());
+        delete_expired_keys(context, &mut self.buckets, version.position, key_count, now);
     }
 
     fn apply_write_set(&mut self, context: &mut Context<'_>, operations: &Operations, slice: Range<usize>) {

@@ -1,7 +1,7 @@
 //! A schema with its named queries, and their encoding in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use livejoin_data::{Schema, TableId};
 use livejoin_progress::{PositionGaps, ProtocolRange};
@@ -11,6 +11,7 @@ use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
 use crate::collation_names::define_system_collations;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
 use crate::guard::{apply_guard, check_guard_form};
+use crate::mutation_query::{MUTATION_QUERY_NAME, compile_mutation_query};
 use crate::query::Query;
 use crate::query_file::{QueryText, split_queries};
 use crate::row_security::{find_row_security_problem, list_unrestricted_queries};
@@ -33,6 +34,7 @@ pub struct Application {
     queries: Vec<Arc<Query>>,
     queries_by_name: BTreeMap<String, Arc<Query>>,
     queries_by_fingerprint: BTreeMap<u64, Arc<Query>>,
+    mutation_query: OnceLock<Arc<Query>>,
     /// The queries that do not compile, in file order. Only `decode` and `compile_each_query` accept any.
     refused_queries: Vec<RefusedQuery>,
     /// The names after `-- allow:`, also those of refused queries.
@@ -191,6 +193,7 @@ impl Application {
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
             queries_by_fingerprint: queries.iter().map(|query| (query.fingerprint, query.clone())).collect(),
+            mutation_query: OnceLock::new(),
             guard_names,
             reads_clock: queries.iter().any(|query| query.plan.reads_clock()),
             queries,
@@ -279,6 +282,16 @@ impl Application {
         &self.queries
     }
 
+    /// Lists the queries that clients can subscribe to: those of `list_queries`, and the built-in one. No engine owns the
+    /// streams of that, so they are loaded for its first view, and cost nothing in an application without mutations.
+    pub fn iter_served_queries(&self) -> impl Iterator<Item = &Arc<Query>> {
+        self.queries.iter().chain([self.get_mutation_query()])
+    }
+
+    fn get_mutation_query(&self) -> &Arc<Query> {
+        self.mutation_query.get_or_init(|| Arc::new(compile_mutation_query(&self.schema)))
+    }
+
     /// Returns a stored query that is refused because this machine's library cannot reproduce one of its collations.
     /// Other nodes may accept that query, so a node that has one must not report itself as ready.
     pub fn find_collation_mismatch(&self) -> Option<&RefusedQuery> {
@@ -304,6 +317,9 @@ impl Application {
     }
 
     pub fn get_query(&self, name: &str) -> Result<&Arc<Query>, UnknownQuery> {
+        if name == MUTATION_QUERY_NAME {
+            return Ok(self.get_mutation_query());
+        }
         self.queries_by_name.get(name).ok_or_else(|| {
             if let Some(refused) = self.refused_queries.iter().find(|refused| refused.name == name) {
                 return refused.clone().into();
@@ -318,7 +334,8 @@ impl Application {
     }
 
     pub fn get_query_by_fingerprint(&self, fingerprint: u64) -> Option<&Arc<Query>> {
-        self.queries_by_fingerprint.get(&fingerprint)
+        let query = self.queries_by_fingerprint.get(&fingerprint).unwrap_or_else(|| self.get_mutation_query());
+        (query.fingerprint == fingerprint).then_some(query)
     }
 
     /// Returns the ascending indexes of the columns of `table` that any query reads.

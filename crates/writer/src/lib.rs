@@ -19,7 +19,7 @@ pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_
 pub use key_buckets::KeyBuckets;
 pub use livejoin_sql::withdraw_routings;
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
-pub use mutation_ids::{MutationId, MutationIds};
+pub use mutation_ids::{MutationId, MutationIds, OpenCommit, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
 pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange};

@@ -127,7 +127,7 @@ impl Dataflow {
             query.is_some_and(|query| query.has_same_plan(&self.queries[fingerprint]))
         });
         let shared_orders = SharedOrders::from_application(&application);
-        let programs = application.list_queries().iter().map(|query| {
+        let programs = application.iter_served_queries().map(|query| {
             let compile = || {
                 let program = compile_program(query, schema, &shared_orders, self.limits, hasher);
                 program.processed_row_count.set(self.get_processed_row_count(query.fingerprint));
@@ -136,10 +136,10 @@ impl Dataflow {
             (query.fingerprint, kept_programs.get(&query.fingerprint).cloned().unwrap_or_else(compile))
         });
         self.programs = programs.collect();
-        for query in application.list_queries() {
+        for query in application.iter_served_queries() {
             self.programs[&query.fingerprint].is_guard.set(application.is_guard(query));
         }
-        self.queries = application.list_queries().iter().map(|it| (it.fingerprint, it.clone())).collect();
+        self.queries = application.iter_served_queries().map(|it| (it.fingerprint, it.clone())).collect();
         self.inputs.set_programs(self.programs.values().map(Rc::as_ref), &self.resources);
         let removed = self.instances.iter().filter(|(_, it)| !kept_programs.contains_key(&it.plan.fingerprint));
         self.remove_instances(removed.map(|(instance, _)| instance).collect())

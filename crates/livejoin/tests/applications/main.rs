@@ -1,10 +1,12 @@
 //! Applications on a real local cluster, through the binary and the public protocols.
 
 mod deploys;
+mod event_streams;
 mod guards;
 mod limits;
 #[cfg(target_os = "linux")]
 mod memory;
+mod mutations;
 mod routing;
 mod scale;
 #[path = "../support/mod.rs"]

@@ -22,6 +22,7 @@ pub(super) struct TransactionJson<'a> {
     #[serde(deserialize_with = "deserialize_operations")]
     pub operations: Vec<OperationJson<'a>>,
     pub idempotency_key: Option<Text<'a>>,
+    pub mutation_id: Option<Text<'a>>,
 }
 
 #[derive(Deserialize)]

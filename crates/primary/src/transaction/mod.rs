@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{PartitionId, Schema, TableId};
-use livejoin_writer::{RowAccess, RowCodec, RowStore, SYSTEM_TABLE, UpcomingChange, prefetch_memory};
+use livejoin_writer::{MutationId, RowAccess, RowCodec, RowStore, SYSTEM_TABLE, UpcomingChange, prefetch_memory};
 
 use crate::ApiError;
 use crate::idempotency::{IdempotencyKey, IdempotentRequest};
@@ -26,7 +26,7 @@ const DISTINCT_KEY_CHECK_COUNT_MIN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
-    /// `{"operations": [...], "idempotency_key": "..."}`
+    /// `{"operations": [...], "idempotency_key": "...", "mutation_id": "..."}`
     Operations,
     /// `{"table": "...", "columns": [...], "rows": [[...]]}`
     Load,
@@ -133,6 +133,7 @@ pub(crate) struct Operations {
     codec: Option<Arc<RowCodec>>,
     /// Whether it is known that no two operations touch one key, so that the executor need not index the keys.
     has_distinct_keys: bool,
+    pub mutation_id: Option<MutationId>,
 }
 
 impl Operations {

@@ -5,9 +5,10 @@ use std::ops::Range;
 use livejoin_data::{
     Bump, Column, Datum, Row, Schema, Table, Value, append_datum, append_key, escape_reserved_keys, parse_json,
 };
+use livejoin_writer::MutationId;
 use serde_json::value::RawValue;
 
-use super::json::{Fields, LoadJson, OperationJson, OperationKind, TransactionJson};
+use super::json::{Fields, LoadJson, OperationJson, OperationKind, Text, TransactionJson};
 use super::{Action, OPERATION_COUNT_MAX, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
 use crate::ApiError;
 use crate::error::check_limit;
@@ -31,7 +32,14 @@ pub(super) fn prepare_operations(
     for (index, operation) in transaction.operations.iter().enumerate() {
         encoder.add_operation(operation).map_err(|error| error.add_operation_index(index))?;
     }
-    Ok(encoder.operations)
+    Ok(Operations { mutation_id: transaction.mutation_id.map(parse_mutation_id).transpose()?, ..encoder.operations })
+}
+
+fn parse_mutation_id(Text(text): Text<'_>) -> Result<MutationId, ApiError> {
+    MutationId::new(text.as_bytes()).ok_or_else(|| {
+        let (length, bytes_max) = (text.len(), MutationId::BYTES_MAX);
+        ApiError::MalformedRequest(format!("mutation_id has {length} bytes, and must have 1 to {bytes_max}"))
+    })
 }
 
 pub(super) fn prepare_load(
@@ -87,6 +95,7 @@ impl<'a> Encoder<'a> {
     fn new(schema: &'a Schema, operation_count: usize, json_bytes: usize) -> Result<Self, ApiError> {
         check_limit("the number of operations", operation_count, OPERATION_COUNT_MAX)?;
         let operations = Operations {
+            mutation_id: None,
             // The rows, and their compressed forms.
             bytes: Vec::with_capacity(json_bytes * 7 / 4),
             list: Vec::with_capacity(operation_count),
