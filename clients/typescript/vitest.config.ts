@@ -21,7 +21,7 @@ export default defineConfig({
         optimizeDeps: { include: ["react", "react/jsx-dev-runtime", "react-dom/client", "react-dom/server"] },
         test: {
           name: "firefox",
-          include: ["test/{client,connection,json,limits,react,rows,staleness}.test.{ts,tsx}"],
+          include: ["test/{client,connection,json,limits,mutations,react,rows,staleness}.test.{ts,tsx}"],
           browser: {
             enabled: true,
             headless: true,

@@ -1,10 +1,9 @@
-/** The page's event log, and writes that report to it. */
+/** The page's event log, and the state of its writes. */
 
-import type { Version } from "livejoin";
-import { useLiveClient } from "livejoin/react";
+import type { Int64 } from "livejoin";
 import { useSyncExternalStore } from "react";
 
-import { callApi, formatVersion } from "./api.js";
+import type { IssueValues } from "./writes.js";
 
 const EVENT_COUNT_MAX = 30;
 
@@ -17,6 +16,7 @@ export interface ActivityEvent {
 
 let events: readonly ActivityEvent[] = [];
 let pendingWriteCount = 0;
+const failedValuesById = new Map<Int64, IssueValues>();
 const listeners = new Set<() => void>();
 
 export function logEvent(severity: ActivityEvent["severity"], text: string): void {
@@ -39,31 +39,25 @@ export function useEvents(): readonly ActivityEvent[] {
   return useSyncExternalStore(addListener, () => events);
 }
 
-/** Returns whether the page has a write that the results do not show yet. */
+/** Returns whether the page has a write whose commit the results do not include yet. */
 export function useIsSaving(): boolean {
   return useSyncExternalStore(addListener, () => pendingWriteCount > 0);
 }
 
-function addPendingWrites(count: number): void {
+export function addPendingWrites(count: number): void {
   pendingWriteCount += count;
   listeners.forEach((listener) => listener());
 }
 
-/** Returns a function that resolves to true once the results show its write, or to false if the write has failed. */
-export function useWrite(): (method: string, path: string, body: object) => Promise<boolean> {
-  const client = useLiveClient();
-  return async (method, path, body) => {
-    addPendingWrites(1);
-    try {
-      const { version } = await callApi<{ version: Version }>(method, path, body);
-      await client.waitForVersion(version);
-      logEvent("info", `Your edit is visible at ${formatVersion(version)}`);
-      return true;
-    } catch (error) {
-      logError(error);
-      return false;
-    } finally {
-      addPendingWrites(-1);
-    }
-  };
+/** Returns the values that could not be saved. They outlast the issue's panel. */
+export function useFailedValues(issueId: Int64): IssueValues | undefined {
+  return useSyncExternalStore(addListener, () => failedValuesById.get(issueId));
+}
+
+export function setFailedValues(issueId: Int64, values: IssueValues, hasFailed: boolean): void {
+  const entries = Object.entries(failedValuesById.get(issueId) ?? {}).filter(([column]) => !(column in values));
+  if (hasFailed) entries.push(...Object.entries(values));
+  if (entries.length > 0) failedValuesById.set(issueId, Object.fromEntries(entries));
+  else failedValuesById.delete(issueId);
+  listeners.forEach((listener) => listener());
 }

@@ -1,4 +1,3 @@
-import type { Int64 } from "livejoin";
 import { useConnectionState, useLiveClient, useLiveQuery, useVersion } from "livejoin/react";
 import { useEffect, useState } from "react";
 
@@ -7,11 +6,11 @@ import { formatVersion } from "./api.js";
 import { Board } from "./board.js";
 import { ClusterPanel } from "./cluster.js";
 import { IssueDetail } from "./detail.js";
-import { queries } from "./queries.js";
+import { type BoardRow, queries } from "./queries.js";
 import { Avatar } from "./widgets.js";
 
 export function App({ projectId }: { projectId: number }) {
-  const [openIssueId, setOpenIssueId] = useState<Int64>();
+  const [openCard, setOpenCard] = useState<BoardRow>();
   const members = useLiveQuery(queries.team_members, {}).rows ?? [];
   const isSaving = useIsSaving();
   useClientEventLog();
@@ -30,14 +29,9 @@ export function App({ projectId }: { projectId: number }) {
         <ConnectionBadge />
       </header>
       <main>
-        <Board projectId={projectId} onOpen={setOpenIssueId} />
-        {openIssueId !== undefined && (
-          <IssueDetail
-            key={openIssueId}
-            issueId={openIssueId}
-            members={members}
-            onClose={() => setOpenIssueId(undefined)}
-          />
+        <Board projectId={projectId} onOpen={setOpenCard} />
+        {openCard && (
+          <IssueDetail key={openCard.id} card={openCard} members={members} onClose={() => setOpenCard(undefined)} />
         )}
       </main>
       <ClusterPanel />

@@ -1,27 +1,30 @@
-import type { Int64 } from "livejoin";
-import { useLiveQuery } from "livejoin/react";
+import { useLiveClient, useLiveQuery } from "livejoin/react";
 import { type DragEvent, memo, useEffect, useRef } from "react";
 
-import { useWrite } from "./activity.js";
+import { useFailedValues } from "./activity.js";
 import { type BoardRow, queries } from "./queries.js";
 import { Avatar, LineForm, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+import { createIssue, isTemporaryId, updateIssue } from "./writes.js";
 
 const OPEN_STATUSES = ["backlog", "todo", "in_progress", "in_review"] as const;
+/** The `LIMIT` of the query. */
+const CARD_COUNT_MAX = 500;
 const DRAG_TYPE = "application/x-issue-id";
 
 interface OpenHandler {
-  onOpen: (issueId: Int64) => void;
+  onOpen: (issue: BoardRow) => void;
 }
 
 export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler) {
   const board = useLiveQuery(queries.board, { project_id: projectId });
-  const sendWrite = useWrite();
+  const client = useLiveClient();
   if (board.status === "loading") return <LoadingNotice />;
   if (board.status === "error") return <p className="placeholder">{board.error.message}</p>;
 
   function handleDrop(event: DragEvent, status: string) {
     const issueId = event.dataTransfer.getData(DRAG_TYPE);
-    if (issueId !== "") void sendWrite("PATCH", `issues/${issueId}`, { status });
+    const issue = board.rows?.find(({ id }) => String(id) === issueId);
+    if (issue) void updateIssue(client, issue, { status });
   }
   const columns = OPEN_STATUSES.map((status) => (
     <section
@@ -40,17 +43,16 @@ export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler
           .map((issue) => (
             <Card key={issue.id} issue={issue} onOpen={onOpen} />
           ))}
-        <LineForm
-          placeholder="+ New issue"
-          maxLength={200}
-          onSubmit={(title) => sendWrite("POST", "issues", { title, status })}
-        />
+        <LineForm placeholder="+ New issue" maxLength={200} onSubmit={(title) => createIssue(client, title, status)} />
       </div>
     </section>
   ));
   return (
     <div className="board" data-result={board.status}>
       {columns}
+      {board.rows.length >= CARD_COUNT_MAX && (
+        <p className="limit-notice">The board shows the first {CARD_COUNT_MAX} issues. The counts include all.</p>
+      )}
     </div>
   );
 }
@@ -64,6 +66,7 @@ const IssueCount = memo(function IssueCount({ projectId, status }: { projectId: 
 /** An unchanged row keeps its identity, so only the cards that changed render and highlight. */
 const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHandler) {
   const element = useRef<HTMLButtonElement>(null);
+  const failedValues = useFailedValues(issue.id);
   useEffect(() => {
     element.current?.animate({ boxShadow: ["0 0 0 2px #5b5bd680", "0 0 0 2px transparent"] }, 1_200);
   }, [issue]);
@@ -72,13 +75,15 @@ const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHan
       ref={element}
       className="card"
       data-id={issue.id}
+      disabled={isTemporaryId(issue.id)}
       draggable
       onDragStart={(event) => event.dataTransfer.setData(DRAG_TYPE, String(issue.id))}
-      onClick={() => onOpen(issue.id)}
+      onClick={() => onOpen(issue)}
     >
       <span className="title">{issue.title}</span>
+      {failedValues && <span className="failure">An edit is not saved.</span>}
       <span className="details">
-        <span className="issue-key">WB-{issue.id}</span>
+        <span className="issue-key">WB-{isTemporaryId(issue.id) ? "…" : issue.id}</span>
         <span className="priority" data-priority={issue.priority}>
           {PRIORITY_LABELS[issue.priority]}
         </span>

@@ -1,10 +1,11 @@
 import type { Int64 } from "livejoin";
-import { useLiveList, useLiveQuery } from "livejoin/react";
+import { useLiveClient, useLiveList, useLiveQuery } from "livejoin/react";
 import { type KeyboardEvent, useLayoutEffect, useRef, useState } from "react";
 
-import { useWrite } from "./activity.js";
-import { type IssueRow, type TeamMembersRow, queries } from "./queries.js";
+import { useFailedValues } from "./activity.js";
+import { type BoardRow, type IssueRow, type TeamMembersRow, queries } from "./queries.js";
 import { Avatar, FailureNotice, LineForm, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+import { type IssueValues, createComment, updateIssue } from "./writes.js";
 
 const COMMENT_PAGE_SIZE = 20;
 
@@ -12,13 +13,14 @@ interface Members {
   members: readonly TeamMembersRow[];
 }
 
-export function IssueDetail({ issueId, members, onClose }: { issueId: Int64; onClose: () => void } & Members) {
+export function IssueDetail({ card, members, onClose }: { card: BoardRow; onClose: () => void } & Members) {
+  const issueId = card.id;
   const result = useLiveQuery(queries.issue, { issue_id: issueId });
-  const sendWrite = useWrite();
   const panel = useRef<HTMLElement>(null);
   // Preact runs `useEffect` after the next frame, when the user may already be typing elsewhere.
   useLayoutEffect(() => {
-    const handleKey = ({ key }: { key: string }) => key === "Escape" && onClose();
+    // In an input method, Escape only cancels the composition.
+    const handleKey = ({ key, isComposing }: globalThis.KeyboardEvent) => key === "Escape" && !isComposing && onClose();
     document.addEventListener("keydown", handleKey);
     return () => document.removeEventListener("keydown", handleKey);
   }, [onClose]);
@@ -38,13 +40,8 @@ export function IssueDetail({ issueId, members, onClose }: { issueId: Int64; onC
           ×
         </button>
       </header>
-      {issue && (
-        <IssueFields
-          issue={issue}
-          members={members}
-          onSave={(values) => sendWrite("PATCH", `issues/${issueId}`, values)}
-        />
-      )}
+      {issue && <IssueFields issue={issue} members={members} />}
+      {isLoading && <h2>{card.title}</h2>}
       {isLoading && <LoadingNotice />}
       {issue || isLoading ? (
         <Comments issueId={issueId} />
@@ -57,14 +54,14 @@ export function IssueDetail({ issueId, members, onClose }: { issueId: Int64; onC
 
 function Comments({ issueId }: { issueId: Int64 }) {
   const comments = useLiveList(queries.issue_comments, { issue_id: issueId }, COMMENT_PAGE_SIZE);
-  const sendWrite = useWrite();
+  const client = useLiveClient();
   return (
     <>
       <h3>Comments</h3>
       <LineForm
         placeholder="Write a comment"
         maxLength={5_000}
-        onSubmit={(body) => sendWrite("POST", `issues/${issueId}/comments`, { body })}
+        onSubmit={(body) => createComment(client, issueId, body)}
       />
       {comments.rows?.map((comment) => (
         <article key={comment.id} className="comment">
@@ -82,75 +79,51 @@ function Comments({ issueId }: { issueId: Int64 }) {
   );
 }
 
-function IssueFields({
-  issue,
-  members,
-  onSave,
-}: { issue: IssueRow; onSave: (values: object) => Promise<boolean> } & Members) {
+function IssueFields({ issue, members }: { issue: IssueRow } & Members) {
   const memberOptions = members.map(({ id, display_name, is_viewer }): Option => [
     id,
     is_viewer ? `${display_name} (you)` : display_name,
   ]);
   return (
     <>
-      <TextField label="Title" maxLength={200} value={issue.title} onSave={(title) => onSave({ title })} />
-      <TextField
-        label="Description"
-        maxLength={5_000}
-        value={issue.description ?? ""}
-        onSave={(text) => onSave({ description: text || null })}
-      />
+      <TextField issue={issue} column="title" label="Title" maxLength={200} />
+      <TextField issue={issue} column="description" label="Description" maxLength={5_000} />
+      <SelectField issue={issue} column="status" label="Status" options={Object.entries(STATUS_LABELS)} />
+      <SelectField issue={issue} column="priority" label="Priority" options={[...PRIORITY_LABELS.entries()]} />
       <SelectField
-        label="Status"
-        value={issue.status}
-        options={Object.entries(STATUS_LABELS)}
-        onSave={(status) => onSave({ status })}
-      />
-      <SelectField
-        label="Priority"
-        value={issue.priority}
-        options={[...PRIORITY_LABELS.entries()]}
-        onSave={(priority) => onSave({ priority })}
-      />
-      <SelectField
+        issue={issue}
+        column="assignee_id"
         label="Assignee"
-        value={issue.assignee_id}
         options={[[null, "Unassigned"], ...memberOptions]}
-        onSave={(assignee_id) => onSave({ assignee_id })}
       />
     </>
   );
 }
 
-interface FieldProps<Value> {
+interface FieldProps {
+  issue: IssueRow;
+  column: keyof IssueValues;
   label: string;
-  value: Value;
-  onSave: (value: Value) => Promise<boolean>;
 }
 
-interface Draft<Value> {
-  value: Value;
-  status: "edited" | "saving" | "failed";
+/** `value` is the live one, which includes pending edits, unless the last save has failed. */
+function useField({ issue, column }: FieldProps) {
+  const client = useLiveClient();
+  const failedValue = useFailedValues(issue.id)?.[column];
+  return {
+    value: failedValue === undefined ? issue[column] : failedValue,
+    hasFailed: failedValue !== undefined,
+    saveValue: (value: Int64 | null) => void updateIssue(client, issue, { [column]: value }),
+  };
 }
 
-/** Shows the user's draft until the live value includes it, so the field never returns to the old value in between. */
-function useDraft<Value>({ value, onSave }: FieldProps<Value>) {
-  const [draft, setDraft] = useState<Draft<Value>>();
-  /** If the write fails, `fallback` becomes the draft. */
-  async function saveValue(newValue: Value, fallback?: Draft<Value>) {
-    const savedDraft: Draft<Value> = { value: newValue, status: "saving" };
-    setDraft(savedDraft);
-    const isSaved = await onSave(newValue);
-    setDraft((current) => (current !== savedDraft ? current : isSaved ? undefined : fallback));
-  }
-  return { shownValue: draft ? draft.value : value, draft, setDraft, saveValue };
-}
-
-function TextField(props: FieldProps<string> & { maxLength: number }) {
-  const { shownValue, draft, setDraft, saveValue } = useDraft(props);
+function TextField(props: FieldProps & { maxLength: number }) {
+  const { value, hasFailed, saveValue } = useField(props);
+  const [draft, setDraft] = useState<string>();
+  const text = draft ?? String(value ?? "");
   function saveDraft() {
-    // To send a pending draft again would overwrite a newer edit from another tab.
-    if (draft && draft.status !== "saving") void saveValue(draft.value.trim(), { ...draft, status: "failed" });
+    if (draft !== undefined || hasFailed) saveValue(text.trim() || (props.column === "title" ? "" : null));
+    setDraft(undefined);
   }
   function handleKeyDown(event: KeyboardEvent<HTMLTextAreaElement>) {
     if (event.key !== "Enter" || event.shiftKey || event.nativeEvent.isComposing) return;
@@ -163,35 +136,41 @@ function TextField(props: FieldProps<string> & { maxLength: number }) {
         aria-label={props.label}
         placeholder={props.label}
         maxLength={props.maxLength}
-        value={shownValue}
-        onChange={(event) => setDraft({ value: event.currentTarget.value, status: "edited" })}
+        value={text}
+        onChange={(event) => setDraft(event.currentTarget.value)}
         onKeyDown={handleKeyDown}
         onBlur={saveDraft}
       />
-      {draft?.status === "failed" && <FailureNotice />}
+      {hasFailed && <FailureNotice />}
     </>
   );
 }
 
 type Option = [value: Int64 | null, label: string];
 
-function SelectField(props: FieldProps<Option[0]> & { options: Option[] }) {
-  const { shownValue, saveValue } = useDraft(props);
-  const selectOption = (index: number) => void saveValue(props.options[index]?.[0] ?? null);
+function SelectField(props: FieldProps & { options: Option[] }) {
+  const { value, hasFailed, saveValue } = useField(props);
   return (
-    <label className="select-field">
-      <span>{props.label}</span>
-      <select
-        aria-label={props.label}
-        value={String(shownValue)}
-        onChange={(event) => selectOption(event.currentTarget.selectedIndex)}
-      >
-        {props.options.map(([value, label]) => (
-          <option key={label} value={String(value)}>
-            {label}
-          </option>
-        ))}
-      </select>
-    </label>
+    <>
+      <label className="select-field">
+        <span>{props.label}</span>
+        <select
+          aria-label={props.label}
+          value={String(value)}
+          onChange={(event) => saveValue(props.options[event.currentTarget.selectedIndex]?.[0] ?? null)}
+        >
+          {props.options.map(([value, label]) => (
+            <option key={label} value={String(value)}>
+              {label}
+            </option>
+          ))}
+        </select>
+      </label>
+      {hasFailed && (
+        <p className="failure" role="alert">
+          Not saved. <button onClick={() => saveValue(value)}>Try again</button>
+        </p>
+      )}
+    </>
   );
 }

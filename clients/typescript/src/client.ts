@@ -3,6 +3,7 @@ import { Connection, type WebSocketConstructor } from "./connection.js";
 import { LiveError, wrapError } from "./error.js";
 import { RawJson, parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
+import { MUTATION_QUERY, type MutateOptions, PendingMutations } from "./mutations.js";
 import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
 import { RequestQueue } from "./request-queue.js";
 import { ResumeBuffer } from "./resume-buffer.js";
@@ -75,6 +76,10 @@ export class LiveClient {
   readonly #store = new ResultStore(() => this.#scheduleRequests());
   readonly #answerOrder = new AnswerOrder(this.#store.seenVersion);
   readonly #waiters = new VersionWaiters();
+  readonly #mutations = new PendingMutations(this.#store, {
+    finishChange: () => this.#finishChange(),
+    startRoundTrip: () => this.#connection?.isOpen && this.#connection.sendMessage({ type: "describe" }),
+  });
   readonly #listeners = new Listeners<undefined>();
   readonly #requestQueue = new RequestQueue(() => this.#scheduleRequests());
   #resumeBuffer = new ResumeBuffer();
@@ -157,6 +162,16 @@ export class LiveClient {
     return this.#waiters.addWaiter(version, signal);
   }
 
+  /**
+   * Shows the edits of `optimistic` at once, and calls `send`. Each result drops them in the change that first includes the commit.
+   * Resolves to the value of `send` once all results include it. The edits are undone if it rejects: with the error of `send`, or
+   * with the code `outcome_unknown` if no commit with that id arrives.
+   */
+  async mutate<Value>(options: MutateOptions<Value>): Promise<Value> {
+    this.#connect();
+    return this.#mutations.runMutation(options);
+  }
+
   /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
   async refreshToken(): Promise<void> {
     this.#tokens.requestRefresh();
@@ -179,7 +194,7 @@ export class LiveClient {
 
   /** Calls `listener` for each result that the server replaces, after the new rows are in place. */
   addResetListener(listener: (event: ResetEvent) => void): Unsubscribe {
-    return this.#store.resetListeners.add(listener);
+    return this.#store.resetListeners.add((event) => event.query !== MUTATION_QUERY && listener(event));
   }
 
   /** Disconnects for good. Results and pending waits end with the code `closed`. */
@@ -187,6 +202,7 @@ export class LiveClient {
     if (this.#state.status === "closed") return;
     this.#connection?.close();
     this.#connection = undefined;
+    this.#mutations.close(createClosedError());
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
   }
 
@@ -275,6 +291,7 @@ export class LiveClient {
     } else if (message.type === "description") {
       this.#store.seenVersion.connectionLogTag = message.log_tag;
       this.#requestQueue.confirmLimits(message);
+      this.#mutations.handleRoundTrip();
     } else if (message.type === "stale") {
       this.#reportedStaleness = { cause: message.cause, message: message.message };
     } else if (message.type === "current") {
@@ -340,6 +357,7 @@ export class LiveClient {
     this.#sendRequests();
     this.#checkMove();
     this.#updateStaleness();
+    this.#mutations.advanceMutations();
     this.#store.notifyListeners();
     this.#listeners.notify(undefined);
   }

@@ -1,11 +1,7 @@
 /** Lets the rows of a list keep their keys and objects when a subscription with a higher limit replaces theirs. */
 
+import type { KeyedRows } from "./row-editor.js";
 import { groupIndexesByValue } from "./rows.js";
-
-interface KeyedRows<Row> {
-  readonly keys: readonly string[];
-  readonly rows: readonly Row[];
-}
 
 /** By a key of the new subscription: the key to show, and the object to show for as long as the row is `sourceRow`. */
 export type InheritedRows<Row> = ReadonlyMap<string, { key: string; row: Row; sourceRow: Row }>;

@@ -9,6 +9,7 @@
 import { LiveError } from "./error.js";
 import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
+import { type ListEdits, type ShownRows, computeShownRows } from "./optimistic-rows.js";
 import {
   type ClientMessage,
   type GatewayLimits,
@@ -28,6 +29,11 @@ const DISCONNECTED: Staleness = Object.freeze({ cause: "disconnected", message: 
 /** Holds rows that were `live` when a move began. They are still shown as `live`, until `expireMove`. */
 const MOVING: Staleness = Object.freeze({ cause: "disconnected", message: "the client moves to another gateway" });
 
+const UNCONFIRMED: Staleness = Object.freeze({
+  cause: "query",
+  message: "it is not known yet whether the newer rows include a mutation",
+});
+
 /** A subscription outlives its last listener by this long, so that a component that remounts finds its rows. */
 const RETENTION_MS = 1_000;
 
@@ -45,6 +51,7 @@ interface Subscription {
   readonly listeners: Listeners<undefined>;
   result: QueryResult;
   rowSet?: RowSet;
+  shownRows?: ShownRows;
   handle?: string;
   /** Set while updates do not move its rows: from a disconnect or a suspension until `subscribed`. */
   hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
@@ -69,6 +76,7 @@ interface Subscription {
 
 export class ResultStore {
   version: Version | undefined;
+  listEdits: ListEdits = () => [];
   readonly seenVersion = new SeenVersion();
   readonly resetListeners = new Listeners<ResetEvent>();
   readonly #subscriptionsByKey = new Map<string, Subscription>();
@@ -121,6 +129,23 @@ export class ResultStore {
 
   getResult(query: string, paramsJson: string): QueryResult {
     return this.#subscriptionsByKey.get(formatKey(query, paramsJson))?.result ?? LOADING_RESULT;
+  }
+
+  /** Returns the version of the server's rows, if the result has rows. */
+  getResultVersion(query: string, paramsJson: string): Version | undefined {
+    const subscription = this.#subscriptionsByKey.get(formatKey(query, paramsJson));
+    return subscription?.result.rows && (subscription.hold ?? this).version;
+  }
+
+  /** Requires `publishAllRows` since the last message. */
+  hasRowsBelow(version: Version): boolean {
+    const isBelow = ({ shownRows }: Subscription) => shownRows && compareVersions(shownRows.version, version) < 0;
+    return [...this.#subscriptionsByKey.values()].some(isBelow);
+  }
+
+  /** Applies a change of what `listEdits` returns. */
+  publishAllRows(): void {
+    for (const subscription of this.#subscriptionsByKey.values()) this.#publishRows(subscription);
   }
 
   addListener(query: string, paramsJson: string, listener: (result: QueryResult) => void): Unsubscribe {
@@ -399,9 +424,19 @@ export class ResultStore {
   /** Replaces the result if its rows or its staleness have changed. */
   #publishRows(subscription: Subscription): void {
     const { rowSet, result, hold } = subscription;
-    if (!rowSet || subscription.minimumVersion) return;
-    const { rows, keys } = rowSet;
-    const staleness = hold && hold.staleness !== MOVING ? hold.staleness : this.#connectionStaleness;
+    const version = (hold ?? this).version;
+    if (!rowSet || !version || subscription.minimumVersion) return;
+    const shownRows = computeShownRows(
+      subscription.shownRows,
+      { source: rowSet, version },
+      subscription,
+      this.listEdits,
+    );
+    subscription.shownRows = shownRows;
+    if (!shownRows) return;
+    const { rows, keys } = shownRows.edited;
+    const sourceStaleness = hold && hold.staleness !== MOVING ? hold.staleness : this.#connectionStaleness;
+    const staleness = sourceStaleness ?? (shownRows.source === rowSet ? undefined : UNCONFIRMED);
     if (result.rows === rows && result.keys === keys && result.staleness === staleness) return;
     this.#setResult(
       subscription,
@@ -422,6 +457,7 @@ function cancelDeployRetry(subscription: Subscription): void {
 
 function dropRows(subscription: Subscription): void {
   subscription.rowSet = subscription.handle = subscription.hold = subscription.minimumVersion = undefined;
+  subscription.shownRows = undefined;
   subscription.isRequestRepeated = subscription.isMinimumVersionRaised = false;
 }
 

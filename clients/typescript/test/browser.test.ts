@@ -86,7 +86,9 @@ function recordFrames(): void {
 
 const readRecord = (page: Page) => page.evaluate(() => (window as unknown as { record: FrameRecord }).record);
 const clickButton = (name: string) => tabs[0].getByRole("button", { name, exact: true }).click();
-const findCard = (page: Page, title: string) => page.locator(".card", { hasText: title });
+const clickCloseButton = (page: Page) => page.getByLabel("Close").click();
+/** An optimistic card is disabled until its commit. */
+const findCard = (page: Page, title: string) => page.locator(".card:enabled", { hasText: title });
 const waitInBothTabs = (waitInTab: (page: Page) => Promise<unknown>) => Promise.all(tabs.map(waitInTab));
 const waitForEvent = (page: Page, text: string) => page.getByRole("log").getByText(text).first().waitFor();
 const saveScreenshot = (name: string) =>
@@ -203,6 +205,7 @@ describe("two tabs", () => {
     await expect.poll(isStalledOnAllEngines).toBe(true);
     await findCard(tabs[0], "Duplicate a swimlane").click();
     await tabs[0].getByText(/^Waiting, because .* is behind/).waitFor();
+    await tabs[0].getByRole("heading", { name: "Duplicate a swimlane" }).waitFor();
     await submitText(tabs[0], "Write a comment", "Written during the hold.");
     await tabs[0].locator(".saving").waitFor();
 
@@ -236,6 +239,33 @@ describe("two tabs", () => {
       await page.locator(".comment", { hasText: "A comment typed offline" }).waitFor();
       await page.keyboard.press("Escape");
       await page.locator(".card:focus", { hasText: `Typed offline ${index}` }).waitFor();
+    },
+  );
+
+  test.each([0, 1])(
+    "keep failed edits when the panel closes, and ignore Escape in an input method in tab %i",
+    async (index) => {
+      const page = tabs[index] as Page;
+      await createIssue(`Fail twice ${index}`);
+      const card = findCard(page, `Fail twice ${index}`);
+      await card.click();
+      await page.getByLabel("Description").dispatchEvent("keydown", { key: "Escape", isComposing: true });
+      await page.route("**/api/issues/**", (route) => route.abort());
+      await page.getByLabel("Priority").selectOption("Low");
+      await page.getByLabel("Description").fill("Typed before closing");
+      await clickCloseButton(page);
+      await card.getByText("An edit is not saved.").waitFor();
+      await card.click();
+      await expect.poll(() => page.getByRole("alert").count()).toBe(2);
+      await page.unroute("**/api/issues/**");
+      expect(await page.getByLabel("Description").inputValue()).toBe("Typed before closing");
+      await page.getByLabel("Description").press("Enter");
+      await page.getByRole("button", { name: "Try again" }).click();
+      await findCard(tabs[1 - index] as Page, `Fail twice ${index}`)
+        .getByText("Low")
+        .waitFor();
+      expect(await card.getByText("An edit is not saved.").count()).toBe(0);
+      await clickCloseButton(page);
     },
   );
 

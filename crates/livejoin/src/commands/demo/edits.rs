@@ -1,9 +1,10 @@
-//! The page's writes. Like any application's backend, it validates them, commits them, and returns the version.
+//! The page's writes. Like any application's backend, it validates them, commits them with the page's mutation id,
+//! and returns the version.
 
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -13,6 +14,7 @@ use super::data::{
     build_insert, build_issue_update, get_row_id,
 };
 use super::web::{ApiError, ApiResult};
+use crate::commands::primary_client::find_active_primary;
 
 const TITLE_LENGTH_MAX: usize = 200;
 const TEXT_LENGTH_MAX: usize = 5_000;
@@ -28,38 +30,47 @@ pub struct NewComment {
     body: String,
 }
 
-pub async fn create_issue(State(demo): State<Arc<Demo>>, Json(issue): Json<NewIssue>) -> ApiResult {
+#[derive(Deserialize)]
+pub struct Mutation {
+    mutation_id: Option<String>,
+}
+
+pub async fn create_issue(State(demo): State<Arc<Demo>>, Query(mutation): Query<Mutation>, Json(issue): Json<NewIssue>) -> ApiResult {
     let mut row = json!({"title": issue.title, "status": issue.status, "priority": 2});
     validate_values(row.as_object().expect("the row is an object"))?;
     row["id"] = demo.allocate_id().into();
     row["team_id"] = FEATURED_TEAM_ID.into();
     row["project_id"] = PROJECT_ID.into();
-    commit_operation(&demo, build_insert(Table::Issues, row)).await
+    commit_operation(&demo, mutation, build_insert(Table::Issues, row)).await
 }
 
 pub async fn update_issue(
     State(demo): State<Arc<Demo>>,
     Path(issue_id): Path<u64>,
+    Query(mutation): Query<Mutation>,
     Json(values): Json<Map<String, Value>>,
 ) -> ApiResult {
     validate_values(&values)?;
-    commit_operation(&demo, build_issue_update(issue_id, values.into())).await
+    commit_operation(&demo, mutation, build_issue_update(issue_id, values.into())).await
 }
 
 pub async fn create_comment(
     State(demo): State<Arc<Demo>>,
     Path(issue_id): Path<u64>,
+    Query(mutation): Query<Mutation>,
     Json(NewComment { body }): Json<NewComment>,
 ) -> ApiResult {
     if !is_valid_text(&body, TEXT_LENGTH_MAX) {
         return Err(ApiError::InvalidRequest(format!("body must have 1 to {TEXT_LENGTH_MAX} characters")));
     }
     let insert = build_comment_insert(demo.allocate_id(), FEATURED_TEAM_ID, issue_id, VIEWER_ID, &body);
-    commit_operation(&demo, insert).await
+    commit_operation(&demo, mutation, insert).await
 }
 
-async fn commit_operation(demo: &Demo, operation: Value) -> ApiResult {
-    Ok(Json(json!({"version": demo.commit_operations(vec![operation]).await?})))
+async fn commit_operation(demo: &Demo, Mutation { mutation_id }: Mutation, operation: Value) -> ApiResult {
+    let transaction = json!({"operations": [operation], "mutation_id": mutation_id});
+    let version = find_active_primary(&demo.primaries).await?.post_request("transactions", transaction).await?;
+    Ok(Json(json!({"version": version})))
 }
 
 fn validate_values(values: &Map<String, Value>) -> Result<(), ApiError> {

@@ -1,0 +1,190 @@
+/**
+ * The pending calls of `mutate`.
+ *
+ * The client subscribes to the built-in query `livejoin.mutations`, which has a row for each of its commits of the last 5
+ * minutes. All results of a message are at one version, so that row arrives together with the commit's changes. A result shows a
+ * mutation's edits exactly if its version is known to be below the commit's.
+ */
+
+import { LiveError } from "./error.js";
+import type { Edit } from "./optimistic-rows.js";
+import { compareVersions, serializeParams } from "./protocol.js";
+import type { EditQuery } from "./row-editor.js";
+import type { ResultStore } from "./store.js";
+import type { Unsubscribe, Version } from "./types.js";
+
+export const MUTATION_QUERY = "livejoin.mutations";
+
+/** A `live` result has every commit that is 2 s old. So a round trip that starts this long after a commit ends with its row. */
+const CONFIRMATION_TIMEOUT_MS = 3_000;
+
+/** How long the log keeps a row at least. After that, its absence proves nothing. */
+const ID_RETENTION_MS = 300_000;
+
+/** The subscription outlives the last mutation by this long, so that a series of edits needs only one. */
+const SUBSCRIPTION_RETENTION_MS = 60_000;
+
+export interface MutateOptions<Value> {
+  /** Declares how the write will change the results. It is called once, before `send`. */
+  readonly optimistic?: (editQuery: EditQuery) => void;
+  /** Makes the backend commit one transaction with `mutationId`. It must reject if that has failed. */
+  readonly send: (mutationId: string) => Promise<Value>;
+}
+
+interface Mutation {
+  readonly sequence: number;
+  readonly edits: readonly Edit[];
+  readonly startedAt: number;
+  readonly resolve: () => void;
+  readonly reject: (error: unknown) => void;
+  /** The newest version that is known to lack the commit. */
+  absentVersion: Version | undefined;
+  commitVersion?: Version;
+  isSent?: boolean;
+  confirmationTimer?: ReturnType<typeof setTimeout>;
+  isAwaitingRoundTrip?: boolean;
+}
+
+interface MutationCallbacks {
+  /** Must call `advanceMutations`, and notify the listeners. */
+  readonly finishChange: () => void;
+  /** `handleRoundTrip` must follow it, at the latest after the next connection opens. */
+  readonly startRoundTrip: () => void;
+}
+
+export class PendingMutations {
+  readonly #store: ResultStore;
+  readonly #callbacks: MutationCallbacks;
+  readonly #mutations = new Set<Mutation>();
+  #clientId: string | undefined;
+  #nextSequence = 1;
+  #unsubscribe: Unsubscribe | undefined;
+  #unsubscribeTimer: ReturnType<typeof setTimeout> | undefined;
+  /** Without the subscription's rows, nothing tells when an edit has to end, so none is shown. */
+  #hasFailedSubscription = false;
+
+  constructor(store: ResultStore, callbacks: MutationCallbacks) {
+    this.#store = store;
+    this.#callbacks = callbacks;
+    store.listEdits = (query, version) => this.#listEdits(query, version);
+  }
+
+  runMutation<Value>({ optimistic, send }: MutateOptions<Value>): Promise<Value> {
+    const sequence = this.#nextSequence++;
+    const id = `${(this.#clientId ??= createUuid())}:${sequence}`;
+    const edits: Edit[] = [];
+    optimistic?.((query, editRows) => {
+      edits.push({ id: `optimistic:${sequence}:${edits.length}`, query, editRows: editRows as Edit["editRows"] });
+    });
+    clearTimeout(this.#unsubscribeTimer);
+    this.#unsubscribe ??= this.#store.addListener(MUTATION_QUERY, this.#formatParams(), () => undefined);
+    return new Promise((resolve, reject) => {
+      const response = Promise.resolve().then(() => send(id));
+      const absentVersion = this.#store.version;
+      const startedAt = Date.now();
+      const mutation: Mutation = {
+        sequence,
+        edits,
+        startedAt,
+        absentVersion,
+        resolve: () => resolve(response),
+        reject,
+      };
+      this.#mutations.add(mutation);
+      const handleSent = () => {
+        mutation.isSent = true;
+        if (this.#mutations.has(mutation)) this.#scheduleRoundTrip(mutation);
+      };
+      const handleFailure = (error: unknown) => this.#removeMutation(mutation).reject(error);
+      void response.then(handleSent, handleFailure).then(this.#callbacks.finishChange);
+      this.#callbacks.finishChange();
+    });
+  }
+
+  /** Applies the subscription's rows to the mutations, and the mutations to the results. */
+  advanceMutations(): void {
+    if (!this.#unsubscribe) return;
+    const { rows, error } = this.#store.getResult(MUTATION_QUERY, this.#formatParams());
+    const version = this.#store.getResultVersion(MUTATION_QUERY, this.#formatParams());
+    this.#hasFailedSubscription = error !== undefined;
+    for (const mutation of this.#mutations) {
+      const row = rows?.find(({ sequence }) => sequence === mutation.sequence);
+      if (row) mutation.commitVersion = [Number(row.timeline), Number(row.position)];
+      else if (version) this.#recordAbsence(mutation, version);
+    }
+    this.#store.publishAllRows();
+    for (const mutation of this.#mutations) {
+      const { isSent, commitVersion } = mutation;
+      if (isSent && commitVersion && !this.#store.hasRowsBelow(commitVersion)) this.#removeMutation(mutation).resolve();
+    }
+  }
+
+  handleRoundTrip(): void {
+    for (const mutation of this.#mutations) {
+      if (!mutation.isAwaitingRoundTrip || mutation.commitVersion) continue;
+      const { status } = this.#store.getResult(MUTATION_QUERY, this.#formatParams());
+      if (status === "loading" || status === "stale" || this.#store.hasMovingRows) this.#scheduleRoundTrip(mutation);
+      else
+        this.#rejectAsUnknown(mutation, "no commit has its id; the backend may have omitted that, or a rewind lost it");
+    }
+  }
+
+  close(error: LiveError): void {
+    for (const mutation of this.#mutations) this.#removeMutation(mutation).reject(error);
+    clearTimeout(this.#unsubscribeTimer);
+  }
+
+  #listEdits(query: string, version: Version): Edit[] | undefined {
+    const unconfirmedEdits: Edit[] = [];
+    for (const { edits, commitVersion, absentVersion } of this.#hasFailedSubscription ? [] : this.#mutations) {
+      const queryEdits = edits.filter((edit) => edit.query === query);
+      if (queryEdits.length === 0 || (commitVersion && compareVersions(version, commitVersion) >= 0)) continue;
+      if (!commitVersion && (!absentVersion || compareVersions(version, absentVersion) > 0)) return undefined;
+      unconfirmedEdits.push(...queryEdits);
+    }
+    return unconfirmedEdits;
+  }
+
+  #recordAbsence(mutation: Mutation, version: Version): void {
+    const { commitVersion, startedAt } = mutation;
+    if (commitVersion && commitVersion[0] !== version[0]) this.#rejectAsUnknown(mutation, "a rewind discarded its id");
+    else if (commitVersion) return;
+    else if (Date.now() - startedAt >= ID_RETENTION_MS) this.#rejectAsUnknown(mutation, "its id may have expired");
+    // A held result is older than the version at which the mutation may have started.
+    else if (version === this.#store.version) mutation.absentVersion = version;
+  }
+
+  #scheduleRoundTrip(mutation: Mutation): void {
+    mutation.isAwaitingRoundTrip = false;
+    mutation.confirmationTimer = setTimeout(() => {
+      mutation.isAwaitingRoundTrip = true;
+      if (!mutation.commitVersion) this.#callbacks.startRoundTrip();
+    }, CONFIRMATION_TIMEOUT_MS);
+  }
+
+  #rejectAsUnknown(mutation: Mutation, cause: string): void {
+    const message = `mutation ${this.#clientId}:${mutation.sequence} is not confirmed: ${cause}`;
+    this.#removeMutation(mutation).reject(new LiveError("outcome_unknown", message));
+  }
+
+  #removeMutation(mutation: Mutation): Mutation {
+    clearTimeout(mutation.confirmationTimer);
+    if (this.#mutations.delete(mutation) && this.#mutations.size === 0) {
+      this.#unsubscribeTimer = setTimeout(() => {
+        this.#unsubscribe?.();
+        this.#unsubscribe = undefined;
+      }, SUBSCRIPTION_RETENTION_MS);
+    }
+    return mutation;
+  }
+
+  #formatParams(): string {
+    return serializeParams({ client_id: this.#clientId });
+  }
+}
+
+/** A page without TLS lacks `crypto.randomUUID`. */
+function createUuid(): string {
+  const digits = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0"));
+  return digits.join("").replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
