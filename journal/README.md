@@ -59,6 +59,8 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Staleness, suspension and leaving a gateway](freshness.md)
 - [Measuring age by round trips](round-trip-age.md)
 - [The TypeScript client](typescript-client.md)
+- [Optimistic writes](optimistic-writes.md), with V7 and V8
+- [Server-sent events](server-sent-events.md)
 - [The demo's web page](demo-page.md)
 
 ## The cluster

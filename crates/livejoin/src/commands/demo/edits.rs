@@ -35,7 +35,11 @@ pub struct Mutation {
     mutation_id: Option<String>,
 }
 
-pub async fn create_issue(State(demo): State<Arc<Demo>>, Query(mutation): Query<Mutation>, Json(issue): Json<NewIssue>) -> ApiResult {
+pub async fn create_issue(
+    State(demo): State<Arc<Demo>>,
+    Query(mutation): Query<Mutation>,
+    Json(issue): Json<NewIssue>,
+) -> ApiResult {
     let mut row = json!({"title": issue.title, "status": issue.status, "priority": 2});
     validate_values(row.as_object().expect("the row is an object"))?;
     row["id"] = demo.allocate_id().into();
