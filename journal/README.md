@@ -631,7 +631,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [A shard copy times out on a slow link](Q-slow-shard-copy.md) |
 | fixed | [Spaces in a list of addresses made a log server hang](Q-spaces-in-lists.md) |
 | fixed | [A late refusal gives 409 for a rewind that commits](Q-stale-fork-refusal.md) |
-| **partly fixed** | [`status --check` passes with a dead standby or engine](Q-status-misses-dead-nodes.md) |
+| fixed | [`status --check` passes with a dead standby or engine](Q-status-misses-dead-nodes.md) |
 | fixed | [`livejoin subscribe` showed old rows as current](Q-subscribe-hides-staleness.md) |
 | fixed | [Two subscripts of a `jsonb[]` read inside its element](Q-subscripts-of-jsonb-array.md) |
 | fixed | [Keys and claims that were misread](Q-token-options.md) |

@@ -84,7 +84,7 @@ function createLag(lagMs) {
 }
 
 function renderHeader({ problems, nodes, version }) {
-  const severity = problems[0]?.severity ?? "healthy";
+  const severity = problems.find(({ severity }) => severity !== "notice")?.severity ?? "healthy";
   const label = { healthy: "Healthy", warning: "Degraded", critical: "Critical" }[severity];
   const runningNodes = nodes.filter((node) => node.state !== "stopped");
   const machineCount = new Set(runningNodes.map((node) => node.machine)).size;

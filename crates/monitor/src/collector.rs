@@ -12,7 +12,7 @@ use crate::{Answer, Figures, NodeReport, NodeState, NodeSummary, Snapshot};
 const HISTORY_COUNT_MAX: usize = 300;
 
 /// A node stays listed for this long after it has left the member list.
-pub const STOPPED_NODE_DURATION: Duration = Duration::from_secs(60);
+const STOPPED_NODE_DURATION: Duration = Duration::from_secs(60);
 
 /// The time for which a restart is counted.
 pub const RESTART_WINDOW: Duration = Duration::from_secs(300);
@@ -34,7 +34,7 @@ pub struct NodeStarts {
     pub start_unix_time_ms: u64,
     /// Within `RESTART_WINDOW`.
     pub restart_count: usize,
-    /// Whether it has left the member list without shutting down, within `STOPPED_NODE_DURATION`.
+    /// Whether it has left the member list without shutting down, and has not been replaced.
     pub has_failed: bool,
 }
 
@@ -108,7 +108,7 @@ impl Collector {
             reset_counts: reports.count_resets(),
             frontier_violation_count: reports.count_frontier_violations(),
         };
-        snapshot.problems = find_problems(&snapshot, &reports, &round.starts);
+        snapshot.problems = find_problems(&snapshot, &reports, &round.starts, self.log_servers.len());
         Some(snapshot)
     }
 

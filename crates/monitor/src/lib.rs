@@ -9,8 +9,9 @@ mod report;
 mod snapshot;
 mod summary;
 mod upgrade;
+mod zones;
 
-pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round, STOPPED_NODE_DURATION};
+pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round};
 pub use problems::LAG_WARNING_MS;
 pub use report::{Answer, NodeReport};
 pub use snapshot::{

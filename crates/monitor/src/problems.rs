@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::summary::Reports;
+use crate::zones::find_zone_problems;
 use crate::{NodeStarts, NodeState, NodeSummary, Problem, RESTART_WINDOW, Severity, Snapshot};
 
 /// A node, a stream or a query that lags by this much is reported.
@@ -64,13 +65,16 @@ impl Problems {
         }
     }
 
-    /// `starts` also covers the failures before the collector's first round.
-    fn check_failures(&mut self, nodes: &[NodeSummary], starts: &BTreeMap<String, NodeStarts>) {
-        // A node that shuts down leaves the member list at once, and one that fails first misses some rounds.
-        let failed_nodes = nodes.iter().filter(|node| node.state == NodeState::Stopped && node.error.is_some());
-        let mut names: BTreeSet<_> = failed_nodes.map(|node| &node.name).collect();
+    /// `starts` is the history of the collecting node. The member that started first also knows the failures before that.
+    fn check_failures(&mut self, nodes: &[NodeSummary], reports: &Reports<'_>, starts: &BTreeMap<String, NodeStarts>) {
+        let get_start_time = |name| starts.get(name).map_or(u64::MAX, |starts| starts.start_unix_time_ms);
+        let oldest_sample = reports.0.iter().min_by_key(|sample| get_start_time(sample.name));
+        let mut names = BTreeSet::from_iter(oldest_sample.into_iter().flat_map(|sample| &sample.report.failed_nodes));
         names.extend(starts.iter().filter(|(_, starts)| starts.has_failed).map(|(name, _)| name));
-        self.add_list("Failed within the last minute", names.into_iter());
+        for node in nodes.iter().filter(|node| node.state != NodeState::Stopped) {
+            names.remove(&node.name);
+        }
+        self.add_list("Failed, and neither restarted nor replaced", names.into_iter());
     }
 
     fn check_restarts(&mut self, starts: &BTreeMap<String, NodeStarts>) {
@@ -137,6 +141,7 @@ pub(crate) fn find_problems(
     snapshot: &Snapshot,
     reports: &Reports<'_>,
     starts: &BTreeMap<String, NodeStarts>,
+    log_server_count: usize,
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_roles(&snapshot.nodes);
@@ -147,7 +152,8 @@ pub(crate) fn find_problems(
     problems.check_queries(reports);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
-    problems.check_failures(&snapshot.nodes, starts);
+    problems.check_failures(&snapshot.nodes, reports, starts);
+    problems.0.extend(find_zone_problems(reports, log_server_count));
     problems.check_restarts(starts);
     problems.0.sort_by_key(|problem| problem.severity);
     problems.0

@@ -28,6 +28,9 @@ pub struct NodeReport {
     pub(crate) protocol_range: Option<ProtocolRange>,
     /// Only a log server reports it.
     pub(crate) cluster_version: Option<ProtocolVersion>,
+    pub(crate) zone: String,
+    /// The nodes for which this one has `NodeStarts::has_failed`.
+    pub(crate) failed_nodes: Vec<String>,
     pub(crate) is_ready: bool,
     pub(crate) is_draining: bool,
     pub(crate) status: RoleStatus,

@@ -14,7 +14,7 @@ pub struct Snapshot {
     /// The index and the address of each log server without a report.
     #[serde(default)]
     pub absent_log_servers: Vec<String>,
-    /// The most severe first. Empty if the cluster is healthy.
+    /// The most severe first.
     pub problems: Vec<Problem>,
     /// Oldest first, and never empty. The last entry is current.
     pub history: Vec<Figures>,
@@ -28,6 +28,12 @@ pub struct Snapshot {
     /// By reason, since the start of each node that answers.
     pub reset_counts: BTreeMap<String, u64>,
     pub frontier_violation_count: u64,
+}
+
+impl Snapshot {
+    pub fn is_healthy(&self) -> bool {
+        self.problems.iter().all(|problem| problem.severity == Severity::Notice)
+    }
 }
 
 /// The totals of all nodes. Rates and percentiles cover the time since the previous entry.
@@ -61,6 +67,8 @@ pub struct Percentiles {
 pub enum Severity {
     Critical,
     Warning,
+    /// The cluster still counts as healthy.
+    Notice,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

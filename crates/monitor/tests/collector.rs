@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_monitor::{Answer, Collector, NodeState, Percentiles, Round, Snapshot};
+use livejoin_monitor::{Answer, Collector, NodeState, Percentiles, Round, Severity, Snapshot};
 use serde_json::{Value, json};
 
 struct Driver {
@@ -117,7 +117,6 @@ fn summarize_the_failure_of_hundreds_of_nodes_and_then_forget_them() {
 
     let snapshots: Vec<_> = (0..60).flat_map(|_| driver.add_round(list_reports().take(0))).collect();
     assert_eq!(snapshots[0].nodes[299].state, NodeState::Stopped);
-    assert!(snapshots[0].problems[5].message.starts_with("Failed within the last minute: engine-0"));
     assert!(snapshots[59].nodes.is_empty());
 }
 
@@ -202,4 +201,39 @@ fn find_an_upgrade_target_only_if_every_member_and_log_server_supports_it() {
         let expected = expected.map_err(|text| format!("these nodes {text}"));
         assert_eq!(driver.add_round(reports).unwrap().find_upgrade_target(), expected);
     }
+}
+
+#[test]
+fn report_a_failure_from_before_the_start_of_the_collecting_node() {
+    let list_reports = || [("engine-0", json!({"failed_nodes": ["engine-1", "engine-2"]})), ("engine-1", json!({}))];
+    let mut driver = Driver::new();
+    driver.add_round(list_reports());
+    let problems = driver.add_round(list_reports()).unwrap().problems;
+    assert_eq!(problems.last().unwrap().message, "Failed, and neither restarted nor replaced: engine-2");
+}
+
+/// Each character of `log_zones` and `engine_zones` is the zone of one node.
+fn list_zone_problems(log_zones: &str, engine_zones: &str) -> Vec<(Severity, String)> {
+    let list_reports = || {
+        [("log", log_zones), ("engine", engine_zones)].into_iter().flat_map(|(role, zones)| {
+            let create_node = move |(index, zone)| {
+                (format!("{role}-{index}"), json!({"zone": zone, "status": {"server_index": index}}))
+            };
+            zones.chars().enumerate().map(create_node)
+        })
+    };
+    let mut driver = Driver { collector: Collector::new(vec![String::new(); log_zones.len()]), ..Driver::new() };
+    driver.add_round(list_reports());
+    let problems = driver.add_round(list_reports()).unwrap().problems.into_iter();
+    problems.filter(|it| it.message.contains("zone")).map(|it| (it.severity, it.message)).collect()
+}
+
+#[test]
+fn report_replicas_that_share_a_zone() {
+    assert_eq!(list_zone_problems("aaa", "aa"), []);
+    assert_eq!(list_zone_problems("abcabc", "ab"), []);
+    assert_eq!(list_zone_problems("abc", "bb"), [(Severity::Warning, "All engines are in the zone b".into())]);
+    let create_message = |names| format!("{names} store the same shards, and are both in the zone a");
+    assert_eq!(list_zone_problems("abca", "ab"), [(Severity::Warning, create_message("log-3 and log-0"))]);
+    assert_eq!(list_zone_problems("aba", "ab"), [(Severity::Notice, create_message("log-0 and log-2"))]);
 }

@@ -157,6 +157,11 @@ pub struct LogTopology {
     pub shard_count: u32,
 }
 
+/// Returns the indexes of the servers that store `shard`, in a log of `server_count` servers.
+pub fn list_shard_replicas(shard: u32, server_count: usize) -> impl Iterator<Item = usize> + Clone {
+    (0..server_count.min(REPLICA_COUNT)).map(move |offset| (shard as usize + offset) % server_count)
+}
+
 impl LogTopology {
     /// Adding the table id puts the streams of one partition on different shards.
     pub fn get_shard(&self, stream: StreamId) -> u32 {
@@ -165,8 +170,7 @@ impl LogTopology {
 
     /// Returns the indexes of the servers that store `shard`.
     pub fn get_replicas(&self, shard: u32) -> impl Iterator<Item = usize> + Clone + use<> {
-        let server_count = self.servers.len();
-        (0..server_count.min(REPLICA_COUNT)).map(move |offset| (shard as usize + offset) % server_count)
+        list_shard_replicas(shard, self.servers.len())
     }
 
     /// Returns the lowest shard that has the same replicas as that of `stream`.

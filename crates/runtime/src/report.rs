@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::monitor::MemberSource;
 use crate::transport::Connection;
 use crate::{NodeOptions, NodeStoppedError, RemoteHandle};
 
@@ -21,6 +22,7 @@ pub(crate) struct Reporter<N> {
     pub role: Role,
     pub registry: Registry,
     pub handle: RemoteHandle<N>,
+    pub members: MemberSource,
 }
 
 impl<N: Node + 'static> Reporter<N> {
@@ -39,6 +41,7 @@ impl<N: Node + 'static> Reporter<N> {
         Ok(json!({
             "name": self.options.name,
             "role": self.role,
+            "zone": self.options.zone,
             "machine": self.options.machine,
             "version": env!("CARGO_PKG_VERSION"),
             "protocol_range": protocol_range,
@@ -56,6 +59,8 @@ impl<N: Node + 'static> Reporter<N> {
             let (mut report, metrics) = (self.describe_node().await?, self.encode_metrics());
             report["metrics"] =
                 metrics.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect::<String>().into();
+            let starts = self.members.list_members().await?.starts;
+            report["failed_nodes"] = starts.into_iter().filter(|(_, it)| it.has_failed).map(|(name, _)| name).collect();
             let payload = report.to_string();
             connection.write_all(&[&u32::try_from(payload.len())?.to_le_bytes(), payload.as_bytes()].concat()).await?;
             connection.flush().await?;

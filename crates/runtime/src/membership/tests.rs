@@ -209,13 +209,12 @@ fn remember_a_failure_but_not_a_shutdown() {
 }
 
 #[test]
-#[should_panic(expected = "Q: a dead node is no longer reported after a minute")]
 fn report_a_failure_until_the_node_returns() {
     let mut cluster = SimulatedCluster::start_ready(4);
     cluster.nodes[6].is_paused = true;
     cluster.run_for(90);
     let starts = cluster.nodes[0].gossip.get_start_history().list_starts(cluster.now);
-    assert!(starts["node-6"].has_failed, "Q: a dead node is no longer reported after a minute");
+    assert!(starts["node-6"].has_failed);
 }
 
 /// Prints the figures of `journal/membership.md` when run with `--nocapture` and `MEMBERSHIP_ENGINE_COUNT` set.

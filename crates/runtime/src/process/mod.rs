@@ -117,7 +117,13 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let (node_list_requests, node_list_receiver) = mpsc::channel(1);
         let members = MemberSource(node_list_requests);
         let monitor = Arc::new(Monitor::start(members.clone(), authenticator, options.log_servers.clone())?);
-        let reporter = Arc::new(Reporter { options: options.clone(), role, registry, handle: remote_handle.clone() });
+        let reporter = Arc::new(Reporter {
+            options: options.clone(),
+            role,
+            registry,
+            handle: remote_handle.clone(),
+            members: members.clone(),
+        });
         let router = crate::http::build_router(reporter.clone(), members, monitor.clone());
 
         let mut tasks = JoinSet::new();

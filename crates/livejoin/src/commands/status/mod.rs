@@ -44,7 +44,7 @@ pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
         text::format_snapshot(&snapshot, if options.all { usize::MAX } else { text::ROW_COUNT_DEFAULT })
     };
     std::io::stdout().write_all(output.as_bytes())?;
-    ensure!(!options.check || snapshot.problems.is_empty(), "the cluster is not healthy");
+    ensure!(!options.check || snapshot.is_healthy(), "the cluster is not healthy");
     Ok(())
 }
 

@@ -33,7 +33,7 @@ fn format_problems(snapshot: &Snapshot) -> String {
     let machines: BTreeSet<_> = snapshot.nodes.iter().map(|node| &node.machine).collect();
     let mut text = format!(
         "{}  nodes: {}, machines: {}, version: {}, cluster version: {}\n",
-        if snapshot.problems.is_empty() { style("Healthy").green() } else { style("Not healthy").red() }.bold(),
+        if snapshot.is_healthy() { style("Healthy").green() } else { style("Not healthy").red() }.bold(),
         snapshot.nodes.iter().filter(|node| node.state != NodeState::Stopped).count(),
         machines.len(),
         format_option(snapshot.version, |version| version.to_string()),
@@ -43,6 +43,7 @@ fn format_problems(snapshot: &Snapshot) -> String {
         let severity = match problem.severity {
             Severity::Critical => style("critical").red(),
             Severity::Warning => style("warning ").yellow(),
+            Severity::Notice => style("notice  "),
         };
         text += &format!("  {severity}  {}\n", escape_control_characters(&problem.message));
     }
