@@ -198,10 +198,11 @@ async fn upgrade_a_zone_and_roll_it_back() {
     let script = format!("#!/bin/sh\necho $2 $(ls data/state | grep engine-0) >> starts\nexec {binary} \"$@\"\n");
     std::fs::write(directory.path().join("next"), script).unwrap();
     std::fs::set_permissions(directory.path().join("next"), PermissionsExt::from_mode(0o755)).unwrap();
-    let arguments = "--duration=2 --zones=3 --data-dir=data --fault=0s:upgrade:next:zone";
+    let arguments = "--duration=2 --zones=3 --data-dir=data --fault=0s:upgrade:next:zone --fault=1s:finalize-upgrade";
     let report = run_bench(directory.path(), arguments).await;
     assert_eq!(report["error_messages"], json!([]));
     assert!(report["cross_zone_bytes_per_s"].as_f64() > Some(1_000.0));
+    assert!(report["faults"][1]["description"].as_str().unwrap().contains("The cluster version is"));
     let read_starts = || std::fs::read_to_string(directory.path().join("starts")).unwrap();
     let starts = "--name=log-0 engine-0\n--name=primary-0 engine-0\n--name=engine-0\n--name=gateway-0 engine-0\n";
     assert_eq!(read_starts(), starts);

@@ -89,6 +89,18 @@ impl WriterNode {
         self.is_draining
     }
 
+    /// Steps down if the node drains and has the epoch. The owner calls it once none of its requests waits for a commit.
+    pub fn poll_drain(&mut self, environment: &mut dyn Environment) {
+        if self.is_draining && self.writer.get_epoch().is_some() {
+            self.step_down(environment, "this writer is shutting down");
+        }
+    }
+
+    /// Returns whether the node has no epoch, and no longer waits for a standby to acquire the one that it has released.
+    pub fn has_handed_over(&self) -> bool {
+        self.writer.get_epoch().is_none() && self.handover_deadline.is_none()
+    }
+
     /// Returns the newest record that is known to be committed, or `None` before the first contact with the log.
     pub fn get_committed_head(&self) -> Option<RecordPoint> {
         let written_head = self.writer.get_epoch().map(|_| self.writer.get_committed_state().head);

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use livejoin_monitor::{NodeState, Snapshot};
 use livejoin_progress::{ProtocolVersion, Version};
 use reqwest::{Client, RequestBuilder, StatusCode};
@@ -30,16 +31,19 @@ pub struct ActivePrimary {
     admin_token: String,
 }
 
-/// Returns the primary that answers `GET /v1/status`.
+/// Returns the primary that answers `GET /v1/status`. It asks all at once, so a silent one delays nothing.
 pub async fn find_active_primary(
     Connection { client, urls, admin_token }: &Connection,
 ) -> anyhow::Result<ActivePrimary> {
     let deadline = Instant::now() + DISCOVERY_TIMEOUT;
     loop {
         let mut failures = String::new();
-        for url in urls {
+        let mut responses = FuturesUnordered::from_iter(urls.iter().map(|url| async move {
             let request = client.get(format!("{url}/v1/status")).bearer_auth(admin_token).timeout(STATUS_TIMEOUT);
-            match request.send().await {
+            (url, request.send().await)
+        }));
+        while let Some((url, outcome)) = responses.next().await {
+            match outcome {
                 Ok(response) if response.status() != StatusCode::SERVICE_UNAVAILABLE => {
                     let Answer { version, forks, lsn_offset } = read_answer(response).await?;
                     return Ok(ActivePrimary {

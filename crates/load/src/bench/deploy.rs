@@ -2,8 +2,6 @@
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
 use crate::workload::{CONFIGURATION_FILE_NAME, replace_partition_count};
@@ -21,11 +19,8 @@ pub async fn deploy_directory(directory: &Path, options: &BenchOptions, access: 
             std::os::unix::fs::symlink(entry.path(), path)?;
         }
     }
-    let mut command = access.create_command(options.binary.as_deref())?;
-    command.arg("deploy").arg("--app").arg(scaled_directory.path());
-    command.arg("--url").arg(access.read_endpoints()?.primary_urls.join(","));
-    let output = command.kill_on_drop(true).output().await.context("cannot run `livejoin deploy`")?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    let arguments = ["deploy".as_ref(), "--app".as_ref(), scaled_directory.path().as_os_str()];
+    access.run_admin_command(options.binary.as_deref(), &arguments).await?;
     Ok(())
 }
 

@@ -20,6 +20,7 @@ or `zone` (every node of the first zone).
   TIME:rolling-restart[:ROLE]         SIGTERM to each node in turn, once the previous one is ready
   TIME:upgrade:FILE[:ROLE]            The same, and each node restarts as FILE; engines get empty disks.
                                       It stops an unfinished earlier upgrade. ROLE may be `zone`
+  TIME:finalize-upgrade               Raise the cluster version, once the earlier upgrades have ended
   TIME:deploy:DIR                     Deploy that application
   TIME:surge:commits:F:DURATION       Multiply the commit rate by F
   TIME:surge:churn:F:DURATION         Multiply the rates of new subscriptions and connections by F
@@ -59,6 +60,7 @@ pub enum FaultAction {
         executable: PathBuf,
         role: Option<String>,
     },
+    FinalizeUpgrade,
     /// `BenchOptions::validate` sets `changed_queries`, the names of those that differ from the previous application.
     Deploy {
         directory: PathBuf,
@@ -152,6 +154,7 @@ impl FromStr for Fault {
             ["rolling-restart", role] => FaultAction::RollingRestart { role: Some(role.into()) },
             ["upgrade", file] => FaultAction::Upgrade { executable: file.into(), role: None },
             ["upgrade", file, role] => FaultAction::Upgrade { executable: file.into(), role: Some(role.into()) },
+            ["finalize-upgrade"] => FaultAction::FinalizeUpgrade,
             ["deploy", directory] => FaultAction::Deploy { directory: directory.into(), changed_queries: Vec::new() },
             ["surge", kind @ ("commits" | "churn"), factor, duration] => FaultAction::Surge {
                 kind: if kind == "commits" { SurgeKind::Commits } else { SurgeKind::Churn },

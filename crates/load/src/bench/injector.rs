@@ -101,6 +101,11 @@ impl Injector<'_> {
             FaultAction::Upgrade { executable, role } => {
                 return self.restarter.upgrade_nodes(executable, role.as_deref()).await.map(describe_restarts);
             }
+            FaultAction::FinalizeUpgrade => {
+                self.restarter.wait_for_upgrades().await;
+                let binary = self.options.binary.as_deref();
+                return self.access.run_admin_command(binary, &["finalize-upgrade".as_ref()]).await.map(Some);
+            }
             FaultAction::Deploy { directory, .. } => {
                 return deploy_directory(directory, self.options, self.access).await.map(|()| None);
             }

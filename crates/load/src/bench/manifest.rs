@@ -1,8 +1,9 @@
 //! The contents of `cluster.json`.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
@@ -98,6 +99,15 @@ impl ClusterAccess {
             admin_token: self.admin_token.clone(),
             jwt_secret: self.jwt_secret.clone(),
         })
+    }
+
+    /// Runs the `livejoin` command `arguments` against the primaries, and returns its output.
+    pub async fn run_admin_command(&self, binary: Option<&Path>, arguments: &[&OsStr]) -> anyhow::Result<String> {
+        let mut command = self.create_command(binary)?;
+        command.args(arguments).arg("--url").arg(self.read_endpoints()?.primary_urls.join(","));
+        let output = command.kill_on_drop(true).output().await.context("cannot run `livejoin`")?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
     }
 
     /// Returns a command that runs `binary`, or else the current executable, with this cluster's secrets.

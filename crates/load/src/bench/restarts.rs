@@ -61,6 +61,11 @@ impl<'a> Restarter<'a> {
         Ok(replaced_count)
     }
 
+    /// Returns once the upgrades that have started have ended.
+    pub async fn wait_for_upgrades(&self) {
+        drop(self.upgrade_lock.lock().await);
+    }
+
     fn list_nodes(&self, selector: Option<&str>) -> anyhow::Result<Vec<Node>> {
         let manifest = Manifest::read_file(self.manifest_path)?;
         Ok(match selector {

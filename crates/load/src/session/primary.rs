@@ -1,9 +1,12 @@
 //! HTTP requests to the active primary, retried across all primaries.
+//!
+//! While an answer is late, the client asks the other primaries for their status, and changes to one that is active.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::select_all;
 use livejoin_cluster::{Member, MemberState, Placement};
 use livejoin_data::PartitionId;
 use livejoin_progress::Version;
@@ -14,6 +17,8 @@ use serde::Deserialize;
 pub const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(120);
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The other primaries are asked for their status once the active one has been silent for this long.
+pub const SUCCESSOR_SEARCH_DELAY: Duration = Duration::from_millis(250);
 const GET_TIMEOUT: Duration = Duration::from_secs(2);
 const POST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -86,6 +91,23 @@ impl PrimaryClient {
         self.send_request("/v1/status", |url| self.http.get(url).timeout(GET_TIMEOUT)).await
     }
 
+    /// Returns once another primary is active, which then is that of `get_active_url`. Asks only while `is_answer_late` holds.
+    pub async fn wait_for_successor(&self, is_answer_late: impl Fn() -> bool) {
+        let silent_index = self.url_index.get();
+        let wait_until_active = async |(index, url): (usize, &String)| loop {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            if index != silent_index && is_answer_late() {
+                let request = self.http.get(format!("{}/v1/status", url.trim_end_matches('/'))).timeout(GET_TIMEOUT);
+                let response = request.bearer_auth(&self.endpoints.admin_token).send().await;
+                if response.is_ok_and(|response| response.status() == StatusCode::OK) {
+                    return index;
+                }
+            }
+        };
+        let searches = self.endpoints.primary_urls.iter().enumerate().map(|it| Box::pin(wait_until_active(it)));
+        self.url_index.set(select_all(searches).await.0);
+    }
+
     /// Returns the log's version once it reaches `position`, or has not changed for `UNAVAILABILITY_TIMEOUT`.
     pub async fn wait_for_position(&self, position: u64) -> anyhow::Result<Version> {
         let mut version = self.fetch_status().await?.version;
@@ -122,7 +144,12 @@ impl PrimaryClient {
                 let response = request.send().await?;
                 reqwest::Result::Ok((response.status(), response.text().await?))
             };
-            let cause = match read_response.await {
+            let start_time = Instant::now();
+            let outcome = tokio::select! {
+                outcome = read_response => outcome,
+                () = self.wait_for_successor(|| start_time.elapsed() > SUCCESSOR_SEARCH_DELAY) => continue,
+            };
+            let cause = match outcome {
                 Ok((StatusCode::OK, body)) => {
                     return serde_json::from_str(&body).with_context(|| format!("{url}: {body}"));
                 }

@@ -4,6 +4,7 @@
 //! connection is pinned to a timeline, so a transaction that was generated before a rewind cannot commit after it
 //! unless the model has confirmed that it is still valid.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
@@ -11,12 +12,12 @@ use livejoin_progress::Version;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::primary::{RETRY_INTERVAL, Refusal, UNAVAILABILITY_TIMEOUT};
+use super::primary::{RETRY_INTERVAL, Refusal, SUCCESSOR_SEARCH_DELAY, UNAVAILABILITY_TIMEOUT};
 use super::{Session, SessionHandle};
 use crate::client::Socket;
 use crate::postgres::CommitConnection;
 
-/// The writer changes primary after this long without an acknowledgement.
+/// The writer reconnects after this long without an acknowledgement.
 const ACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for the tenant of a variant, whose large transactions must not be sent again while they execute.
 const TENANT_ACK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,14 +65,18 @@ impl SessionHandle {
             let Err(error) = self.post_transactions().await;
             return error;
         }
-        let mut last_progress_time = Instant::now();
+        let last_progress_time = Cell::new(Instant::now());
         loop {
             if let Err(error) = self.follow_forks().await {
                 return error;
             }
-            let Err(error) = self.stream_transactions(&mut last_progress_time).await;
+            let is_answer_late = || last_progress_time.get().elapsed() > SUCCESSOR_SEARCH_DELAY;
+            let error = tokio::select! {
+                Err(error) = self.stream_transactions(&last_progress_time) => error,
+                () = self.primary.wait_for_successor(is_answer_late) => continue,
+            };
             match error {
-                StreamError::Interrupted(error) if last_progress_time.elapsed() > UNAVAILABILITY_TIMEOUT => {
+                StreamError::Interrupted(error) if last_progress_time.get().elapsed() > UNAVAILABILITY_TIMEOUT => {
                     return error.context(format!("no commit was acknowledged for {UNAVAILABILITY_TIMEOUT:?}"));
                 }
                 StreamError::Interrupted(error) => tracing::debug!(%error, "transaction stream interrupted"),
@@ -120,7 +125,7 @@ impl SessionHandle {
 
     async fn stream_transactions(
         &self,
-        last_progress_time: &mut Instant,
+        last_progress_time: &Cell<Instant>,
     ) -> Result<std::convert::Infallible, StreamError> {
         let path = format!("/v1/transactions/stream?timeline={}", self.borrow_session().checker.get_timeline());
         let connect =
@@ -132,7 +137,7 @@ impl SessionHandle {
         let mut timeout_checks = tokio::time::interval(TIMEOUT_CHECK_INTERVAL);
         loop {
             if self.borrow_session().commits.list_unacknowledged().is_empty() {
-                *last_progress_time = Instant::now();
+                last_progress_time.set(Instant::now());
                 if self.borrow_session().checker.is_awaiting_fork() {
                     return Err(convert_interruption(anyhow!("a tab has seen a newer timeline")));
                 }
@@ -154,8 +159,8 @@ impl SessionHandle {
             };
             result.and(receive_result.map_err(convert_interruption))?;
             if in_flight_count < previous_count {
-                *last_progress_time = Instant::now();
-            } else if connect_time.max(*last_progress_time).elapsed() > ack_timeout {
+                last_progress_time.set(Instant::now());
+            } else if connect_time.max(last_progress_time.get()).elapsed() > ack_timeout {
                 return Err(convert_interruption(anyhow!("no acknowledgement within {ack_timeout:?}")));
             }
         }

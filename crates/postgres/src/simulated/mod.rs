@@ -186,6 +186,10 @@ impl Node for SimulatedSource {
         self.source.start_draining(environment);
     }
 
+    fn is_drained(&self) -> bool {
+        self.source.is_drained()
+    }
+
     fn get_status(&self, environment: &dyn Environment) -> serde_json::Value {
         self.source.get_status(environment)
     }

@@ -293,6 +293,8 @@ impl Node for Source {
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
         self.poll_active(environment.get_time());
+        // The successor reads the uncommitted transactions from PostgreSQL again.
+        self.node.poll_drain(environment);
         self.handle_node_events(environment);
         self.poll_handover(environment);
         let deadlines = [
@@ -321,6 +323,10 @@ impl Node for Source {
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
         self.node.start_draining();
+    }
+
+    fn is_drained(&self) -> bool {
+        self.node.has_handed_over()
     }
 
     fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {

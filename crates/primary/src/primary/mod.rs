@@ -268,6 +268,9 @@ impl<Caller> Node for Primary<Caller> {
             self.queue.fail_requests(NO_SPACE);
             self.node.release_epoch(environment, NO_SPACE);
         }
+        if self.queue.is_empty() {
+            self.node.poll_drain(environment);
+        }
         let standby_deadline = self.node.poll_standby(environment);
         self.handle_node_events(environment);
         if self.has_postgres_log() {
@@ -303,7 +306,7 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn is_drained(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.node.has_handed_over()
     }
 
     fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use livejoin_cluster::Node;
 use livejoin_primary::{Precondition, Request};
 use livejoin_progress::Version;
 use livejoin_test_network::LinkLimits;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update};
+use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update, get_outcome};
 
 /// Their parts are too large to travel through the leader, so the primary has to reach two log servers.
 pub fn create_large_operations() -> Vec<Value> {
@@ -32,6 +33,21 @@ fn hand_over_from_a_primary_that_reaches_only_the_leader() {
     let elapsed = cluster.wait_until(|cluster| cluster.find_active() == Some(1 - primary_index));
     assert!(elapsed < Duration::from_secs(6), "{elapsed:?}");
     cluster.commit_operations(&create_large_operations()).unwrap();
+}
+
+#[test]
+fn finish_requests_and_hand_over_before_a_shutdown() {
+    let mut cluster = Cluster::start(1);
+    cluster.wait_until_ready();
+    let index = cluster.wait_for_active();
+    let request = create_commit(&json!({"operations": [create_insert(1, 1)]}), Precondition::default());
+    let request_id = cluster.submit_request(index, request);
+    cluster.primaries[index].start_draining(&mut cluster.network.get_endpoint(SERVER_COUNT + index));
+    cluster.wait_until(|cluster| cluster.primaries[index].is_drained());
+    cluster.is_primary_paused[index] = true;
+    assert_eq!(get_outcome(cluster.wait_for_response(request_id)), Ok(Version::new(1, 1)));
+    let elapsed = cluster.wait_until(|cluster| cluster.find_active() == Some(1 - index));
+    assert!(elapsed < Duration::from_millis(100), "{elapsed:?}");
 }
 
 #[test]
