@@ -2,13 +2,21 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: livejoin-engine }
 spec:
-  replicas: 2
+  # A multiple of the number of zones.
+  replicas: 3
   selector:
     matchLabels: { app.kubernetes.io/component: engine }
   template:
     metadata:
       labels: { app.kubernetes.io/component: engine }
     spec:
+      # While a zone is down, its pods may start in the others.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app.kubernetes.io/name: livejoin, app.kubernetes.io/component: engine }
       affinity:
         podAntiAffinity:
           preferredDuringSchedulingIgnoredDuringExecution:
@@ -33,5 +41,6 @@ kind: PodDisruptionBudget
 metadata: { name: livejoin-engine }
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: { app.kubernetes.io/component: engine }

@@ -10,6 +10,13 @@ spec:
     metadata:
       labels: { app.kubernetes.io/component: log }
     spec:
+      # A volume keeps its server in the zone of its first start.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: { app.kubernetes.io/name: livejoin, app.kubernetes.io/component: log }
       affinity:
         podAntiAffinity:
           # Two log servers on one machine would lose the majority with it.

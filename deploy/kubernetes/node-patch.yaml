@@ -12,7 +12,7 @@ spec:
       # Service links would define variables with the prefix LIVEJOIN_.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      # A node drains for up to 20 s, and an engine for as long as it makes progress.
+      # A node drains for up to 20 s, and an engine or a gateway for as long as it makes progress.
       terminationGracePeriodSeconds: 180
       securityContext:
         runAsNonRoot: true
@@ -27,6 +27,11 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: LIVEJOIN_MACHINE
               valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
+            # Kubernetes 1.35 and later copy this label from the machine. Without it, all pods share the zone `zone-`.
+            - name: POD_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+            - name: LIVEJOIN_ZONE
+              value: zone-$(POD_ZONE)
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             - name: LIVEJOIN_ADVERTISE

@@ -9,6 +9,13 @@ spec:
     metadata:
       labels: { app.kubernetes.io/component: source }
     spec:
+      # While a zone is down, its pods may start in the others.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app.kubernetes.io/name: livejoin, app.kubernetes.io/component: source }
       affinity:
         podAntiAffinity:
           preferredDuringSchedulingIgnoredDuringExecution:
@@ -41,5 +48,6 @@ kind: PodDisruptionBudget
 metadata: { name: livejoin-source }
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: { app.kubernetes.io/component: source }
