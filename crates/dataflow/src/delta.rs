@@ -11,20 +11,27 @@ use crate::Limits;
 /// largest result have the same key with a probability below 1e-19.
 pub type RowKey = [u8; 12];
 
+/// A row's key, and its index in one result. An unordered result has an order too, which is the same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexedKey {
+    pub key: RowKey,
+    pub index: u32,
+}
+
 /// The difference between two results of one view. A whole result is its difference from the empty result, with the
 /// inserted rows in result order. A key appears at most once among the inserted, updated and deleted rows.
+///
+/// Inserted rows have their index after the change, and all others their index before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delta {
     bytes: Vec<u8>,
     /// Each range of `bytes` is a row.
-    inserted: Vec<(RowKey, Range<usize>)>,
+    inserted: Vec<(IndexedKey, Range<usize>)>,
     /// Each range of `bytes` is a row in which column indexes and values alternate.
-    updated: Vec<(RowKey, Range<usize>)>,
-    pub deleted_keys: Vec<RowKey>,
-    /// For an ordered result, the final index of each inserted or moved row, ascending. Other rows keep their order.
-    pub indexes: Vec<(RowKey, u32)>,
-    /// For an ordered result, the index before the change of each deleted or moved row, ascending.
-    pub removed_indexes: Vec<u32>,
+    updated: Vec<(IndexedKey, Range<usize>)>,
+    pub deleted: Vec<IndexedKey>,
+    /// Each with its index after the change. The other rows keep their order.
+    pub moved: Vec<(IndexedKey, u32)>,
     /// The number of rows after the change.
     pub row_count: u32,
     /// The keyed checksum of the query, the parameters, and the keys, values and order of the rows after the change.
@@ -32,12 +39,14 @@ pub struct Delta {
 }
 
 impl Delta {
-    pub fn iter_inserted(&self) -> impl ExactSizeIterator<Item = (RowKey, Row<'_>)> {
+    pub fn iter_inserted(&self) -> impl ExactSizeIterator<Item = (IndexedKey, Row<'_>)> {
         self.inserted.iter().map(|(key, range)| (*key, Row::new(&self.bytes[range.clone()])))
     }
 
     /// Returns the index and new value of each changed column of each updated row.
-    pub fn iter_updated(&self) -> impl ExactSizeIterator<Item = (RowKey, impl Iterator<Item = (usize, Datum<'_>)>)> {
+    pub fn iter_updated(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (IndexedKey, impl Iterator<Item = (usize, Datum<'_>)>)> {
         self.updated.iter().map(|(key, range)| {
             let mut datums = Row::new(&self.bytes[range.clone()]).iter();
             (*key, std::iter::from_fn(move || Some((datums.next()?.as_integer()? as usize, datums.next()?))))
@@ -45,13 +54,13 @@ impl Delta {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.inserted.is_empty() && self.updated.is_empty() && self.deleted_keys.is_empty() && self.indexes.is_empty()
+        self.inserted.is_empty() && self.updated.is_empty() && self.deleted.is_empty() && self.moved.is_empty()
     }
 
-    /// Returns the length of the longest among the lists of inserted rows, updated rows, deleted keys and indexes.
+    /// Returns the length of the longest among the lists of inserted, updated, deleted and moved rows.
     #[inline]
     pub fn get_longest_list_length(&self) -> usize {
-        self.inserted.len().max(self.updated.len()).max(self.deleted_keys.len()).max(self.indexes.len())
+        self.inserted.len().max(self.updated.len()).max(self.deleted.len()).max(self.moved.len())
     }
 
     /// Returns the elements of each list that one slice has, if the delta is too long or too wide for one.
@@ -70,17 +79,17 @@ impl Delta {
     pub fn copy_slice(&self, range: Range<usize>) -> Self {
         let clamp = |length: usize| range.start.min(length)..range.end.min(length);
         let mut bytes = Vec::new();
-        let mut copy_rows = |rows: &[(RowKey, Range<usize>)]| {
-            let copy_row = |(key, source): &(RowKey, Range<usize>)| {
+        let mut copy_rows = |rows: &[(IndexedKey, Range<usize>)]| {
+            let copy_row = |(key, source): &(IndexedKey, Range<usize>)| {
                 bytes.extend_from_slice(&self.bytes[source.clone()]);
                 (*key, bytes.len() - source.len()..bytes.len())
             };
             rows[clamp(rows.len())].iter().map(copy_row).collect()
         };
         let (inserted, updated) = (copy_rows(&self.inserted), copy_rows(&self.updated));
-        let deleted_keys = self.deleted_keys[clamp(self.deleted_keys.len())].to_vec();
-        let indexes = self.indexes[clamp(self.indexes.len())].to_vec();
-        Self { bytes, inserted, updated, deleted_keys, indexes, ..Self::default() }
+        let deleted = self.deleted[clamp(self.deleted.len())].to_vec();
+        let moved = self.moved[clamp(self.moved.len())].to_vec();
+        Self { bytes, inserted, updated, deleted, moved, ..Self::default() }
     }
 
     /// Returns the size of the inserted and updated values.
@@ -91,25 +100,22 @@ impl Delta {
     /// Returns the difference between two whole results of one view, with as few moved rows as possible.
     pub fn between(old: &Self, new: &Self) -> Self {
         let mut delta = Self { row_count: new.row_count, checksum: new.checksum, ..Self::default() };
-        let mut old_rows: FxHashMap<_, _> =
-            old.iter_inserted().zip(0..).map(|((key, row), index)| (key, (index, row))).collect();
+        let mut old_rows: FxHashMap<_, _> = old.iter_inserted().map(|(key, row)| (key.key, (key, row))).collect();
         let mut common_indexes: Vec<(u32, u32)> = Vec::new();
-        for ((key, row), new_index) in new.iter_inserted().zip(0..) {
-            let Some((old_index, old_row)) = old_rows.remove(&key) else {
-                delta.add_inserted_row(key, row.iter_encoded());
+        for (new_key, row) in new.iter_inserted() {
+            let Some((old_key, old_row)) = old_rows.remove(&new_key.key) else {
+                delta.add_inserted_row(new_key, row.iter_encoded());
                 continue;
             };
             let columns = row.iter_encoded().zip(old_row.iter_encoded()).enumerate();
             let changed_columns = columns.filter(|(_, (new, old))| new != old).map(|(column, (new, _))| (column, new));
-            delta.add_updated_row(|| key, changed_columns);
-            common_indexes.push((old_index, new_index));
+            delta.add_updated_row(|| old_key, changed_columns);
+            common_indexes.push((old_key.index, new_key.index));
         }
-        delta.deleted_keys = old.iter_inserted().map(|(key, _)| key).filter(|key| old_rows.contains_key(key)).collect();
+        delta.deleted = old.iter_inserted().map(|(key, _)| key).filter(|key| old_rows.contains_key(&key.key)).collect();
         let unmoved = find_longest_increasing_subsequence(&common_indexes);
-        let is_old_unmoved = |index: &u32| unmoved.binary_search_by_key(index, |indexes| indexes.0).is_ok();
-        let is_new_unmoved = |index: &u32| unmoved.binary_search_by_key(index, |indexes| indexes.1).is_ok();
-        delta.removed_indexes = old.indexes.iter().map(|row| row.1).filter(|index| !is_old_unmoved(index)).collect();
-        delta.indexes = new.indexes.iter().copied().filter(|(_, index)| !is_new_unmoved(index)).collect();
+        let moved = common_indexes.iter().filter(|indexes| unmoved.binary_search(indexes).is_err());
+        delta.moved = moved.map(|&(old_index, new_index)| (old.inserted[old_index as usize].0, new_index)).collect();
         delta
     }
 
@@ -117,13 +123,17 @@ impl Delta {
         self.bytes.clear();
         self.inserted.clear();
         self.updated.clear();
-        self.deleted_keys.clear();
-        self.indexes.clear();
-        self.removed_indexes.clear();
+        self.deleted.clear();
+        self.moved.clear();
+    }
+
+    /// Sets the index after the change of the moved or inserted row with the given ordinal in its list.
+    pub(crate) fn set_final_index(&mut self, is_moved: bool, ordinal: usize, index: u32) {
+        *if is_moved { &mut self.moved[ordinal].1 } else { &mut self.inserted[ordinal].0.index } = index;
     }
 
     #[inline]
-    pub(crate) fn add_inserted_row<'a>(&mut self, key: RowKey, values: impl Iterator<Item = EncodedValue<'a>>) {
+    pub(crate) fn add_inserted_row<'a>(&mut self, key: IndexedKey, values: impl Iterator<Item = EncodedValue<'a>>) {
         let start = self.bytes.len();
         values.for_each(|value| self.bytes.extend_from_slice(value.as_bytes()));
         self.inserted.push((key, start..self.bytes.len()));
@@ -133,7 +143,7 @@ impl Delta {
     #[inline]
     pub(crate) fn add_updated_row<'a>(
         &mut self,
-        compute_key: impl FnOnce() -> RowKey,
+        compute_key: impl FnOnce() -> IndexedKey,
         changed_columns: impl Iterator<Item = (usize, EncodedValue<'a>)>,
     ) {
         let start = self.bytes.len();

@@ -42,7 +42,7 @@ pub(crate) fn start_records(
 
     let mut changes = SmallVec::<[_; 4 * BATCH_LENGTH]>::new();
     for instance in iter_instances(&group, instances) {
-        instance.visit_small_output(|result, change| changes.push((result, change, &instance.circuit.program.output)));
+        instance.visit_small_output(|result, change| changes.push((result, change)));
     }
     prefetch_results(changes.iter().copied());
 }

@@ -46,7 +46,7 @@ mod tuple;
 mod view;
 
 pub use dataflow::{Dataflow, PastPlans, PastView, PendingPlan, Statistics};
-pub use delta::{Delta, RowKey};
+pub use delta::{Delta, IndexedKey, RowKey};
 pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;
 pub use fair_queue::{FairQueue, Tenant, Turn};

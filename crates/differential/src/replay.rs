@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, Change, Datum, InputId, encode_row};
-use livejoin_dataflow::{Dataflow, Delta, Limits, PlanId, RowKey, ViewEvent, ViewId};
+use livejoin_dataflow::{Dataflow, Delta, IndexedKey, Limits, PlanId, RowKey, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_sql::Application;
 
@@ -40,22 +40,24 @@ fn format_datum(datum: Datum<'_>) -> Option<String> {
 }
 
 fn apply_delta(rows: &mut Vec<(RowKey, TextRow)>, delta: &Delta) {
-    let mut rows_by_key: BTreeMap<RowKey, TextRow> = rows.iter().cloned().collect();
-    for key in &delta.deleted_keys {
-        rows_by_key.remove(key).expect("a deleted key is present");
-    }
+    let mut old_rows: Vec<_> = rows.drain(..).map(Some).collect();
+    let mut indexed_rows = BTreeMap::new();
     for (key, columns) in delta.iter_updated() {
-        let row = rows_by_key.get_mut(&key).expect("an updated key is present");
-        columns.for_each(|(column, datum)| row[column] = format_datum(datum));
+        let row =
+            old_rows[key.index as usize].as_mut().filter(|row| row.0 == key.key).expect("the key is at its index");
+        columns.for_each(|(column, datum)| row.1[column] = format_datum(datum));
     }
     for (key, row) in delta.iter_inserted() {
-        assert_eq!(rows_by_key.insert(key, row.iter().map(format_datum).collect()), None, "an inserted key is new");
+        assert!(old_rows.iter().flatten().all(|row| row.0 != key.key), "an inserted key is new");
+        indexed_rows.insert(key.index, (key.key, row.iter().map(format_datum).collect()));
     }
-    let mut take_row = |key: RowKey| rows_by_key.remove_entry(&key);
-    let indexed_rows: Vec<_> = delta.indexes.iter().map(|&(key, index)| (index, take_row(key).unwrap())).collect();
-    *rows = rows.iter().filter_map(|(key, _)| take_row(*key)).collect();
+    let mut take_row = |key: IndexedKey| {
+        old_rows[key.index as usize].take_if(|row| row.0 == key.key).expect("the key is at its index")
+    };
+    delta.deleted.iter().for_each(|&key| drop(take_row(key)));
+    indexed_rows.extend(delta.moved.iter().map(|&(key, index)| (index, take_row(key))));
+    rows.extend(old_rows.into_iter().flatten());
     indexed_rows.into_iter().for_each(|(index, row)| rows.insert(index as usize, row));
-    rows.extend(rows_by_key);
     assert_eq!(rows.len(), delta.row_count as usize);
 }
 

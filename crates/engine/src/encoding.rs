@@ -16,6 +16,7 @@ pub(crate) struct ChangeEncoder {
     log_tag: u32,
     query_tag: u32,
     column_names: ColumnNames,
+    is_ordered: bool,
     /// The JSON of a row without its values.
     row_overhead_bytes: usize,
     /// Empty between calls. It is kept for its buffers.
@@ -35,6 +36,7 @@ impl ChangeEncoder {
             log_tag,
             query_tag: query.fingerprint as u32,
             column_names,
+            is_ordered: query.is_ordered(),
             row_overhead_bytes,
             writer: ChangeWriter::default(),
         }
@@ -50,35 +52,45 @@ impl ChangeEncoder {
     }
 
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
-        append_entries(&mut self.writer, delta, &self.column_names);
-        let body = self.writer.finish_body(&delta.removed_indexes);
+        append_entries(&mut self.writer, delta, &self.column_names, self.is_ordered);
+        let body = self.writer.finish_body(&list_removed_indexes(delta, self.is_ordered));
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 
     pub fn append_slice(&self, partial: &mut PartialChange, slice: &Delta) {
-        append_entries(&mut partial.0, slice, &self.column_names);
+        append_entries(&mut partial.0, slice, &self.column_names, self.is_ordered);
     }
 
     /// Takes the row count, the checksum and the removed indexes from `delta`, and all rows from `partial`.
     pub fn finish_change(&self, mut partial: PartialChange, delta: &Delta) -> ResultChange {
-        let body = partial.0.finish_body(&delta.removed_indexes);
+        let body = partial.0.finish_body(&list_removed_indexes(delta, self.is_ordered));
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 }
 
-fn append_entries(writer: &mut ChangeWriter, delta: &Delta, column_names: &ColumnNames) {
+fn append_entries(writer: &mut ChangeWriter, delta: &Delta, column_names: &ColumnNames, is_ordered: bool) {
     for (key, row) in delta.iter_inserted() {
-        writer.append_insert(&encode_row_key(key), row.iter(), append_json);
+        writer.append_insert(&encode_row_key(key.key), row.iter(), append_json);
+        if is_ordered {
+            writer.append_index(&encode_row_key(key.key), key.index);
+        }
     }
     for (key, columns) in delta.iter_updated() {
-        writer.append_update(&encode_row_key(key), columns, column_names, append_json);
+        writer.append_update(&encode_row_key(key.key), columns, column_names, append_json);
     }
-    for &key in &delta.deleted_keys {
-        writer.append_delete(&encode_row_key(key));
+    for key in &delta.deleted {
+        writer.append_delete(&encode_row_key(key.key));
     }
-    for &(key, index) in &delta.indexes {
-        writer.append_index(&encode_row_key(key), index);
+    for &(key, index) in &delta.moved {
+        writer.append_index(&encode_row_key(key.key), index);
     }
+}
+
+fn list_removed_indexes(delta: &Delta, is_ordered: bool) -> Vec<u32> {
+    let keys = delta.deleted.iter().chain(delta.moved.iter().map(|(key, _)| key));
+    let mut indexes: Vec<u32> = keys.filter(|_| is_ordered).map(|key| key.index).collect();
+    indexes.sort_unstable();
+    indexes
 }
 
 fn encode_row_key(key: RowKey) -> [u8; 16] {

@@ -66,7 +66,7 @@ impl QueryState {
 
     fn count_rows(&mut self, delta: &Delta) {
         self.encoded_row_count +=
-            (delta.iter_inserted().len() + delta.iter_updated().len() + delta.deleted_keys.len()) as u64;
+            (delta.iter_inserted().len() + delta.iter_updated().len() + delta.deleted.len()) as u64;
     }
 }
 

@@ -1,6 +1,6 @@
 //! The stored result of one view, which turns the net changes of one record into at most one [`Delta`].
 //!
-//! A changed row costs O(1) if it keeps its sort key, and otherwise O(log n).
+//! A changed row costs O(log n).
 //!
 //! The checksum is a one-way hash of two sums: over the hashes of all (row id, column,
 //! value) triples, and over the hashes of all adjacent pairs of row ids. It covers no value that is not selected.
@@ -15,7 +15,7 @@ use super::result_rows::ResultRows;
 use super::sorted_rows::RowOrder;
 use crate::hash::{KeyedHasher, combine_hashes};
 use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple};
-use crate::{Delta, Limits, RowKey, ViewError};
+use crate::{Delta, IndexedKey, Limits, RowKey, ViewError};
 
 /// Stands for the missing neighbor of the first and last rows.
 const BOUNDARY_ID: RowId = RowId::MAX;
@@ -56,8 +56,10 @@ pub(crate) struct ResultUpdate {
     pass: Pass,
     /// The number of items that `pass` has handled.
     item_count: usize,
-    /// The number of final elements of `delta.indexes`.
-    indexed_count: usize,
+    /// The numbers of inserted and of moved rows that `pass` has given an index.
+    indexed_counts: [usize; 2],
+    /// The indexes before the change of the deleted and moved rows.
+    removed_indexes: Vec<u32>,
     /// Whether `prefetch_results` has already seen the changes.
     pub is_prefetched: bool,
     pub previous_checksum: u64,
@@ -70,7 +72,15 @@ pub(crate) struct ResultUpdate {
 impl ResultUpdate {
     #[inline]
     pub fn restart(&mut self) {
-        (self.pass, self.item_count, self.indexed_count) = (Pass::Start, 0, 0);
+        (self.pass, self.item_count, self.indexed_counts) = (Pass::Start, 0, [0; 2]);
+    }
+
+    /// Sets the index after the change of the next moved or inserted row.
+    #[inline]
+    fn set_next_index(&mut self, is_moved: bool, index: usize) {
+        let indexed_count = &mut self.indexed_counts[usize::from(is_moved)];
+        self.delta.set_final_index(is_moved, *indexed_count, index as u32);
+        *indexed_count += 1;
     }
 
     #[inline]
@@ -117,16 +127,55 @@ fn estimate_change_bytes(change: &RowChange, output: &OutputDefinition) -> usize
     key_bytes + output.columns.len() * BYTES_PER_COLUMN
 }
 
-pub(crate) struct ViewResult {
-    rows: ResultRows,
+/// The sums over all values of a result.
+struct ValueSums {
     /// A hash of the query and the parameters. The checksum depends on it.
     salt: u64,
+    hash_sum: u64,
+    byte_count: usize,
+}
+
+impl ValueSums {
+    /// Returns the index and the new value of each changed column. The sums change as the iterator advances.
+    #[inline]
+    fn update_values<'a>(
+        &'a mut self,
+        id: RowId,
+        old: &'a [Source],
+        new: &'a [Source],
+        output: &'a OutputDefinition,
+    ) -> impl Iterator<Item = (usize, EncodedValue<'a>)> {
+        output.columns.iter().enumerate().filter_map(move |(column, location)| {
+            let (old_value, value) = location.find_change(old, new)?;
+            let seed = compute_value_seed(self.salt, id, column);
+            self.add_value(seed, old_value, -1);
+            self.add_value(seed, value, 1);
+            Some((column, value))
+        })
+    }
+
+    fn add_values(&mut self, id: RowId, tuple: &[Source], weight: isize, output: &OutputDefinition) {
+        for (column, location) in output.columns.iter().enumerate() {
+            self.add_value(compute_value_seed(self.salt, id, column), location.read(tuple), weight);
+        }
+    }
+
+    /// `seed` is a hash of the row id and the column.
+    #[inline(always)]
+    fn add_value(&mut self, seed: u64, value: EncodedValue<'_>, weight: isize) {
+        let hash = xxh3_64_with_seed(value.as_bytes(), seed);
+        self.hash_sum = self.hash_sum.wrapping_add(hash.wrapping_mul(weight as u64));
+        self.byte_count = self.byte_count.wrapping_add_signed(weight * value.as_bytes().len() as isize);
+    }
+}
+
+pub(crate) struct ViewResult {
+    rows: ResultRows,
+    sums: ValueSums,
     /// A hash of the query's signature and the parameters. Row keys depend on it, so they cannot be linked across views,
     /// but outlast a deploy that keeps the columns.
     key_salt: u64,
-    value_sum: u64,
     order_sum: u64,
-    value_bytes: usize,
     checksum: u64,
 }
 
@@ -139,7 +188,8 @@ impl ViewResult {
         let parameters_hash = hasher.hash_bytes(parameters);
         let [salt, key_salt] = [fingerprint, *signature_hash].map(|it| hasher.hash_one_way(it, parameters_hash) as u64);
         let checksum = hasher.hash_one_way(salt, 0) as u64;
-        Self { rows: ResultRows::default(), salt, key_salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
+        let sums = ValueSums { salt, hash_sum: 0, byte_count: 0 };
+        Self { rows: ResultRows::default(), sums, key_salt, order_sum: 0, checksum }
     }
 
     pub fn get_checksum(&self) -> u64 {
@@ -147,7 +197,7 @@ impl ViewResult {
     }
 
     pub fn get_value_bytes(&self) -> usize {
-        self.value_bytes
+        self.sums.byte_count
     }
 
     pub fn build_empty_delta(&self) -> Delta {
@@ -162,13 +212,11 @@ impl ViewResult {
 
     /// Returns the rows at `indexes`, which may extend beyond the last row, as inserts.
     pub fn build_snapshot(&self, indexes: Range<usize>, output: &OutputDefinition) -> Delta {
-        let (mut delta, start) = (self.build_empty_delta(), indexes.start);
+        let (mut delta, mut index) = (self.build_empty_delta(), indexes.start as u32);
         self.rows.visit_rows(indexes, |id, tuple| {
-            let key = self.compute_key(id, output);
+            let key = IndexedKey { key: self.compute_key(id, output), index };
             delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
-            if output.is_ordered {
-                delta.indexes.push((key, (start + delta.indexes.len()) as u32));
-            }
+            index += 1;
         });
         delta
     }
@@ -182,8 +230,8 @@ impl ViewResult {
     ) -> Result<(), ViewError> {
         let mut row_count = 0;
         for (id, tuple) in changes.iter().filter_map(|change| Some((change.id, change.new.as_ref()?))) {
-            self.add_values(id, tuple, 1, output);
-            check_bytes(self.value_bytes, output)?;
+            self.sums.add_values(id, tuple, 1, output);
+            check_bytes(self.sums.byte_count, output)?;
             row_count += 1;
         }
         let rows = changes.iter_mut().filter_map(|change| Some((change.id, change.new.take()?)));
@@ -221,6 +269,7 @@ impl ViewResult {
                 return self.load_rows(changes, output, buffers).map(|()| changes.len());
             }
             update.delta.clear();
+            update.removed_indexes.clear();
             update.changed_value_bytes = 0;
             (update.previous_checksum, update.previous_order_sum) = (self.checksum, self.order_sum);
             update.pass = if is_live { Pass::OldValues } else { Pass::Insertions };
@@ -254,22 +303,22 @@ impl ViewResult {
     ) -> Result<usize, ViewError> {
         let (slice, work) = update.take_changes(changes, Pass::Removals, output);
         if !update.is_prefetched {
-            prefetch_results(changes[slice.clone()].iter().map(|change| (&*self, change, output)));
+            prefetch_results(changes[slice.clone()].iter().map(|change| (&*self, change)));
         }
         for change in &mut changes[slice.clone()] {
             self.apply_old_row(change, output, buffers, update);
             check_bytes(update.changed_value_bytes, output)?;
         }
         if update.pass == Pass::Removals {
-            update.delta.removed_indexes.sort_unstable();
+            update.removed_indexes.sort_unstable();
         }
         Ok(work)
     }
 
     #[inline]
     fn remove_rows(&mut self, update: &mut ResultUpdate, output: &OutputDefinition) -> usize {
-        let slice = update.take_slice(update.delta.removed_indexes.len(), Pass::Insertions, output);
-        let indexes = update.delta.removed_indexes.iter().rev().skip(slice.start).take(slice.len());
+        let slice = update.take_slice(update.removed_indexes.len(), Pass::Insertions, output);
+        let indexes = update.removed_indexes.iter().rev().skip(slice.start).take(slice.len());
         indexes.for_each(|&index| self.remove_row(index as usize, output));
         slice.len()
     }
@@ -283,16 +332,29 @@ impl ViewResult {
         update: &mut ResultUpdate,
     ) {
         let Some(old) = old else { return };
-        match new {
-            Some(new) => self.update_values(*id, old, new, output, update),
-            None => {
-                self.add_values(*id, old, -1, output);
-                update.delta.deleted_keys.push(self.compute_key(*id, output));
-            }
-        }
+        let Self { rows, key_salt, sums, .. } = self;
+        let mut indexed_key = None;
+        let mut find_row = || {
+            *indexed_key.get_or_insert_with(|| IndexedKey {
+                key: compute_row_key(*key_salt, *id, output),
+                index: rows.find_index(&output.order, *id, old, buffers) as u32,
+            })
+        };
+        let Some(new_tuple) = new else {
+            sums.add_values(*id, old, -1, output);
+            update.delta.deleted.push(find_row());
+            return update.removed_indexes.push(find_row().index);
+        };
+        let changed_columns = sums.update_values(*id, old, new_tuple, output);
+        let changed_columns =
+            changed_columns.inspect(|(_, value)| update.changed_value_bytes += value.as_bytes().len());
+        update.delta.add_updated_row(&mut find_row, changed_columns);
         match new.take_if(|new| output.order.is_unchanged(old, new)) {
-            Some(new) => self.rows.replace_tuple(*id, new),
-            None => update.delta.removed_indexes.push(self.rows.find_index(&output.order, *id, old, buffers) as u32),
+            Some(new) => rows.replace_tuple(*id, new),
+            None => {
+                update.delta.moved.push((find_row(), 0));
+                update.removed_indexes.push(find_row().index);
+            }
         }
     }
 
@@ -309,17 +371,20 @@ impl ViewResult {
         for change in &changes[slice.clone()] {
             let Some(tuple) = &change.new else { continue };
             if change.old.is_none() {
-                self.add_values(change.id, tuple, 1, output);
-                check_bytes(self.value_bytes, output)?;
+                self.sums.add_values(change.id, tuple, 1, output);
+                check_bytes(self.sums.byte_count, output)?;
             }
             let index = self.insert_row(change.id, copy_tuple(tuple), output, buffers);
             if is_live {
-                let key = self.compute_key(change.id, output);
-                update.delta.indexes.push((key, index as u32));
                 if change.old.is_none() {
+                    let key = IndexedKey { key: self.compute_key(change.id, output), index: 0 };
                     update.delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
                 }
+                update.set_next_index(change.old.is_some(), index);
             }
+        }
+        if update.pass != Pass::Insertions {
+            update.indexed_counts = [0; 2];
         }
         if update.is_finished() {
             self.update_checksum(output);
@@ -336,14 +401,15 @@ impl ViewResult {
         output: &OutputDefinition,
         buffers: &mut Buffers,
     ) -> Result<usize, ViewError> {
-        let length = if output.is_ordered && update.delta.indexes.len() > 1 { changes.len() } else { 0 };
+        let indexed_count = update.delta.iter_inserted().len() + update.delta.moved.len();
+        let length = if indexed_count > 1 { changes.len() } else { 0 };
         let (slice, work) = update.take_changes(&changes[..length], Pass::Finished, output);
         for change in &changes[slice.clone()] {
             // The index of the last insertion is already final.
-            if let Some(tuple) = change.new.as_ref().filter(|_| update.indexed_count + 1 < update.delta.indexes.len()) {
+            let is_last = update.indexed_counts.iter().sum::<usize>() + 1 >= indexed_count;
+            if let Some(tuple) = change.new.as_ref().filter(|_| !is_last) {
                 let index = self.rows.find_index(&output.order, change.id, tuple, buffers);
-                update.delta.indexes[update.indexed_count].1 = index as u32;
-                update.indexed_count += 1;
+                update.set_next_index(change.old.is_some(), index);
             }
         }
         if update.is_finished() {
@@ -354,14 +420,12 @@ impl ViewResult {
 
     #[inline]
     fn complete_delta(&mut self, update: &mut ResultUpdate, output: &OutputDefinition) -> Result<(), ViewError> {
-        check_bytes(self.value_bytes, output)?;
+        check_bytes(self.sums.byte_count, output)?;
         let delta = &mut update.delta;
         // A sort key can change without moving its row.
-        if !output.is_ordered || self.order_sum == update.previous_order_sum {
-            delta.indexes.clear();
-            delta.removed_indexes.clear();
+        if self.order_sum == update.previous_order_sum {
+            delta.moved.clear();
         }
-        delta.indexes.sort_unstable_by_key(|&(_, index)| index);
         if !delta.is_empty() {
             self.update_checksum(output);
         }
@@ -389,44 +453,9 @@ impl ViewResult {
         hash_insertion(index.checked_sub(1).map_or(BOUNDARY_ID, get_id), get_id(index), get_id(index + 1), output)
     }
 
-    #[inline]
-    fn update_values(
-        &mut self,
-        id: RowId,
-        old: &[Source],
-        new: &[Source],
-        output: &OutputDefinition,
-        ResultUpdate { delta, changed_value_bytes, .. }: &mut ResultUpdate,
-    ) {
-        let Self { salt, key_salt, .. } = *self;
-        let changed_columns = output.columns.iter().enumerate().filter_map(|(column, location)| {
-            let (old_value, value) = location.find_change(old, new)?;
-            let seed = compute_value_seed(salt, id, column);
-            self.add_value(seed, old_value, -1);
-            self.add_value(seed, value, 1);
-            *changed_value_bytes += value.as_bytes().len();
-            Some((column, value))
-        });
-        delta.add_updated_row(|| compute_row_key(key_salt, id, output), changed_columns);
-    }
-
-    fn add_values(&mut self, id: RowId, tuple: &[Source], weight: isize, output: &OutputDefinition) {
-        for (column, location) in output.columns.iter().enumerate() {
-            self.add_value(compute_value_seed(self.salt, id, column), location.read(tuple), weight);
-        }
-    }
-
-    /// `seed` is a hash of the row id and the column.
-    #[inline(always)]
-    fn add_value(&mut self, seed: u64, value: EncodedValue<'_>, weight: isize) {
-        let hash = xxh3_64_with_seed(value.as_bytes(), seed);
-        self.value_sum = self.value_sum.wrapping_add(hash.wrapping_mul(weight as u64));
-        self.value_bytes = self.value_bytes.wrapping_add_signed(weight * value.as_bytes().len() as isize);
-    }
-
     fn update_checksum(&mut self, output: &OutputDefinition) {
-        let sums = u128::from(self.value_sum) << 64 | u128::from(self.order_sum);
-        self.checksum = output.hasher.hash_one_way(self.salt, sums) as u64;
+        let sums = u128::from(self.sums.hash_sum) << 64 | u128::from(self.order_sum);
+        self.checksum = output.hasher.hash_one_way(self.sums.salt, sums) as u64;
     }
 
     fn compute_key(&self, id: RowId, output: &OutputDefinition) -> RowKey {
@@ -445,21 +474,15 @@ impl ViewResult {
 
 /// Starts loading what applying each change to its result reads.
 #[inline]
-pub(crate) fn prefetch_results<'a>(
-    changes: impl Iterator<Item = (&'a ViewResult, &'a RowChange, &'a OutputDefinition)> + Clone,
-) {
-    let mut reordered_result = std::ptr::null();
-    for (result, change, output) in changes.clone() {
+pub(crate) fn prefetch_results<'a>(changes: impl Iterator<Item = (&'a ViewResult, &'a RowChange)> + Clone) {
+    let mut previous_result = std::ptr::null();
+    for (result, change) in changes.clone() {
         result.rows.prefetch_id(change.id);
-        let tuples = change.old.as_ref().zip(change.new.as_ref());
-        if !std::ptr::eq(result, reordered_result)
-            && !tuples.is_some_and(|(old, new)| output.order.is_unchanged(old, new))
-        {
+        if !std::ptr::eq(std::mem::replace(&mut previous_result, result), result) {
             result.rows.prefetch_order();
-            reordered_result = result;
         }
     }
-    changes.for_each(|(result, change, _)| result.rows.prefetch_row(change.id));
+    changes.for_each(|(result, change)| result.rows.prefetch_row(change.id));
 }
 
 /// Returns the amount by which inserting row `id` between two rows increases `order_sum`.

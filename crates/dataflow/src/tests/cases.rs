@@ -152,7 +152,7 @@ fn send_a_primary_key_update_as_a_delete_and_an_insert() {
     let (fixture, view) =
         check_results(NEWEST_LABELS, &[("put labels 1 a", "1 a"), ("delete labels 1; put labels 2 a", "2 a")]);
     let (_, delta) = &fixture.subscriptions[&view].deltas[1];
-    assert_eq!((delta.deleted_keys.len(), delta.iter_inserted().len()), (1, 1));
+    assert_eq!((delta.deleted.len(), delta.iter_inserted().len()), (1, 1));
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn send_a_reassignment_as_an_update_of_one_column() {
     );
     let (_, delta) = &fixture.subscriptions[&view].deltas[1];
     let columns: Vec<_> = delta.iter_updated().flat_map(|(_, columns)| columns).collect();
-    assert_eq!((columns, delta.deleted_keys.len()), (vec![(1, "ann".into())], 0));
+    assert_eq!((columns, delta.deleted.len()), (vec![(1, "ann".into())], 0));
 }
 
 #[test]

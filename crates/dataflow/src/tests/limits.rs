@@ -141,7 +141,12 @@ fn encode_a_delta_of_few_wide_rows_in_several_steps() {
     let limits = Limits { slice_rows_max: 64, ..Limits::default() };
     let mut delta = crate::Delta::default();
     let row = livejoin_data::encode_row(["x".repeat(limits.get_slice_bytes_max() / 2).as_str().into()]);
-    (0..10).for_each(|key| delta.add_inserted_row([key; 12], livejoin_data::Row::new(&row).iter_encoded()));
+    (0..10).for_each(|key| {
+        delta.add_inserted_row(
+            crate::IndexedKey { key: [key; 12], index: key.into() },
+            livejoin_data::Row::new(&row).iter_encoded(),
+        )
+    });
     assert_eq!(delta.find_slice_length(&limits), Some(2));
 }
 
