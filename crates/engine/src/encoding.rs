@@ -1,10 +1,7 @@
-//! Encodes a delta in the client's JSON format, once for all of a view's subscriptions.
+//! Encodes a delta for clients, once for all of a view's subscriptions.
 
-use base64::Engine as _;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use livejoin_data::append_json;
-use livejoin_dataflow::{Delta, RowKey};
-use livejoin_protocol::change::{ChangeWriter, ColumnNames, ResultChange};
+use livejoin_dataflow::Delta;
+use livejoin_protocol::change::{ChangeWriter, ResultChange};
 use livejoin_protocol::view::Handle;
 use livejoin_sql::Query;
 
@@ -15,8 +12,7 @@ const COLUMN_PUNCTUATION_BYTES: usize = 4;
 pub(crate) struct ChangeEncoder {
     log_tag: u32,
     query_tag: u32,
-    column_names: ColumnNames,
-    is_ordered: bool,
+    column_count: usize,
     /// The JSON of a row without its values.
     row_overhead_bytes: usize,
     /// Empty between calls. It is kept for its buffers.
@@ -29,15 +25,12 @@ pub(crate) struct PartialChange(ChangeWriter);
 
 impl ChangeEncoder {
     pub fn new(log_tag: u32, query: &Query) -> Self {
-        let column_names = ColumnNames::new(query.columns.iter().map(|column| &*column.name));
         let name_bytes = query.columns.iter().map(|column| column.name.len() + COLUMN_PUNCTUATION_BYTES);
-        let row_overhead_bytes = ROW_KEY_BYTES + name_bytes.sum::<usize>();
         Self {
             log_tag,
             query_tag: query.fingerprint as u32,
-            column_names,
-            is_ordered: query.is_ordered(),
-            row_overhead_bytes,
+            column_count: query.columns.len(),
+            row_overhead_bytes: ROW_KEY_BYTES + name_bytes.sum::<usize>(),
             writer: ChangeWriter::default(),
         }
     }
@@ -52,49 +45,33 @@ impl ChangeEncoder {
     }
 
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
-        append_entries(&mut self.writer, delta, &self.column_names, self.is_ordered);
-        let body = self.writer.finish_body(&list_removed_indexes(delta, self.is_ordered));
+        append_operations(&mut self.writer, delta, self.column_count);
+        let body = self.writer.finish_body();
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 
     pub fn append_slice(&self, partial: &mut PartialChange, slice: &Delta) {
-        append_entries(&mut partial.0, slice, &self.column_names, self.is_ordered);
+        append_operations(&mut partial.0, slice, self.column_count);
     }
 
-    /// Takes the row count, the checksum and the removed indexes from `delta`, and all rows from `partial`.
+    /// Takes the row count and the checksum from `delta`, and all rows from `partial`.
     pub fn finish_change(&self, mut partial: PartialChange, delta: &Delta) -> ResultChange {
-        let body = partial.0.finish_body(&list_removed_indexes(delta, self.is_ordered));
+        let body = partial.0.finish_body();
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 }
 
-fn append_entries(writer: &mut ChangeWriter, delta: &Delta, column_names: &ColumnNames, is_ordered: bool) {
-    for (key, row) in delta.iter_inserted() {
-        writer.append_insert(&encode_row_key(key.key), row.iter(), append_json);
-        if is_ordered {
-            writer.append_index(&encode_row_key(key.key), key.index);
-        }
+fn append_operations(writer: &mut ChangeWriter, delta: &Delta, column_count: usize) {
+    for (row, values) in delta.iter_inserted() {
+        writer.append_insert(&row.key, row.index, column_count, values.iter());
     }
-    for (key, columns) in delta.iter_updated() {
-        writer.append_update(&encode_row_key(key.key), columns, column_names, append_json);
+    for (row, columns) in delta.iter_updated() {
+        writer.append_update(&row.key, row.index, columns);
     }
-    for key in &delta.deleted {
-        writer.append_delete(&encode_row_key(key.key));
+    for row in &delta.deleted {
+        writer.append_delete(&row.key, row.index);
     }
-    for &(key, index) in &delta.moved {
-        writer.append_index(&encode_row_key(key.key), index);
+    for (row, new_index) in &delta.moved {
+        writer.append_move(&row.key, row.index, *new_index);
     }
-}
-
-fn list_removed_indexes(delta: &Delta, is_ordered: bool) -> Vec<u32> {
-    let keys = delta.deleted.iter().chain(delta.moved.iter().map(|(key, _)| key));
-    let mut indexes: Vec<u32> = keys.filter(|_| is_ordered).map(|key| key.index).collect();
-    indexes.sort_unstable();
-    indexes
-}
-
-fn encode_row_key(key: RowKey) -> [u8; 16] {
-    let mut text = [0; 16];
-    URL_SAFE_NO_PAD.encode_slice(key, &mut text).expect("12 bytes take 16 characters");
-    text
 }

@@ -474,7 +474,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use livejoin_progress::Version;
-    use livejoin_protocol::change::ChangeWriter;
+    use livejoin_protocol::change::ChangeBody;
     use livejoin_protocol::view::{FetchKind, Handle, ResultChange};
     use livejoin_protocol::{Address, Message};
 
@@ -513,9 +513,9 @@ mod tests {
 
     fn create_change(size: usize) -> ResultChange {
         let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
-        let mut writer = ChangeWriter::default();
-        writer.append_delete(&vec![b'k'; size]);
-        ResultChange { handle, row_count: 0, body: writer.finish_body(&[]) }
+        let mut body = ChangeBody::default();
+        body.wrap_buffer(|_| vec![0; size].into());
+        ResultChange { handle, row_count: 0, body }
     }
 
     fn add_delta(gateways: &mut Gateways, view: ViewId, size: usize) {

@@ -49,7 +49,7 @@ impl QueryState {
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
         let change = self.encoder.encode_change(delta);
         self.count_rows(delta);
-        self.encoded_bytes += change.body.get_members().len() as u64;
+        self.encoded_bytes += change.body.get_operations().len() as u64;
         change
     }
 
@@ -60,7 +60,7 @@ impl QueryState {
 
     pub fn finish_change(&mut self, partial: PartialChange, delta: &Delta) -> ResultChange {
         let change = self.encoder.finish_change(partial, delta);
-        self.encoded_bytes += change.body.get_members().len() as u64;
+        self.encoded_bytes += change.body.get_operations().len() as u64;
         change
     }
 

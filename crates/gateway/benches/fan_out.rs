@@ -11,7 +11,7 @@ use livejoin_gateway::{
     Writability,
 };
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::change::{ChangeWriter, ColumnNames};
+use livejoin_protocol::change::{ChangeWriter, Value};
 use livejoin_protocol::view::{
     Batch, Fetch, FetchKind, Handle, LogContext, ResultChange, ViewEvent, ViewId, ViewRequest, ViewResponse,
 };
@@ -114,18 +114,17 @@ fn create_change(append_entry: impl FnOnce(&mut ChangeWriter)) -> ResultChange {
     let mut writer = ChangeWriter::default();
     append_entry(&mut writer);
     let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
-    ResultChange { handle, row_count: 1, body: writer.finish_body(&[]) }
+    ResultChange { handle, row_count: 1, body: writer.finish_body() }
 }
 
 fn append_insert(writer: &mut ChangeWriter) {
-    let values = [r#""Crash on save""#, "1"].map(str::as_bytes);
-    writer.append_insert(b"0123456789a", values.into_iter(), Vec::extend_from_slice);
+    let values = [Value::String(b"Crash on save"), Value::Integer(1)];
+    writer.append_insert(b"0123456789ab", 0, values.len(), values.into_iter());
 }
 
 fn append_update(writer: &mut ChangeWriter) {
-    let values = [r#""Crash on export""#, "2"].map(str::as_bytes);
-    let column_names = ColumnNames::new(["title", "priority"].into_iter());
-    writer.append_update(b"0123456789a", values.into_iter().enumerate(), &column_names, Vec::extend_from_slice);
+    let values = [Value::String(b"Crash on export"), Value::Integer(2)];
+    writer.append_update(b"0123456789ab", 0, values.into_iter().enumerate());
 }
 
 fn start_driver(metrics: &GatewayMetrics) -> Driver {

@@ -33,6 +33,9 @@ pub(crate) struct PreparedQuery {
     pub column_names: ColumnNames,
     pub columns_json: Vec<u8>,
     pub is_ordered: bool,
+    /// The JSON object with `columns` and `ordered`.
+    pub description_json: Vec<u8>,
+    pub description_hash: u64,
     /// The claim that selects the query's partition, if one does.
     pub confining_claim: Option<String>,
     /// Present if the query or its guard reads a waiting table.
@@ -63,12 +66,6 @@ impl Catalog {
             tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
         });
         Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries }
-    }
-
-    /// Returns each query with its fingerprint.
-    pub fn list_prepared_queries(&self) -> impl Iterator<Item = (u64, Arc<PreparedQuery>)> {
-        let queries = self.application.iter_served_queries();
-        queries.map(|query| (query.fingerprint, self.prepared_queries[&query.name].clone()))
     }
 
     pub fn get_position_gaps(&self) -> &PositionGaps {
@@ -138,11 +135,15 @@ fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
         columns.map(|column| Column { name: column.name.clone(), type_name: column.data_type.to_string() }).collect();
     let mut columns_json = Vec::new();
     append_json(&mut columns_json, &columns);
+    let mut description_json = Vec::new();
+    append_json(&mut description_json, &serde_json::json!({"columns": columns, "ordered": query.is_ordered()}));
     PreparedQuery {
         name: query.name.clone(),
         column_names: ColumnNames::new(columns.iter().map(|column| column.name.as_str())),
         columns_json,
         is_ordered: query.is_ordered(),
+        description_hash: xxhash_rust::xxh3::xxh3_64(&description_json),
+        description_json,
         confining_claim: query.find_confining_claim().map(str::to_owned),
         table_wait: find_table_wait(query, schema),
     }

@@ -398,8 +398,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn adopt_context(&mut self, context: LogContext) -> anyhow::Result<()> {
         let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
         if is_deploy {
-            let catalog = self.services.catalog.insert(Catalog::new(Application::decode(&context.application)?));
-            self.services.engines.log.queries_by_fingerprint = catalog.list_prepared_queries().collect();
+            self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
         }
         self.services.log_tag = context.log_tag;
         self.services.engines.log.context_version = context.version;
@@ -618,6 +617,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         if !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now) {
             return self.services.now;
         }
+        self.services.output.clear_json_cache();
         self.services.timers.first().map_or(self.next_tick_at, |&(time, _)| time.min(self.next_tick_at))
     }
 

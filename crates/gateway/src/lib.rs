@@ -30,6 +30,6 @@ pub use config::GatewayConfig;
 pub use gateway::Gateway;
 pub use log_succession::ConfiguredLog;
 pub use metrics::GatewayMetrics;
-pub use output::{MessageBuffer, TextMessage, TextPart};
+pub use output::{EncodedMessage, MessageBuffer, MessagePart};
 pub use server::{GatewayOptions, run_gateway};
 pub use transport::{ClientError, ClientTransport, ConnectionId, Termination, Writability};

@@ -1,13 +1,14 @@
-//! Encoding of messages to clients. Results are pasted from the engine's bytes, without parsing or allocation.
-//! Large ones are only referenced, so that all subscriptions to a view write them from one buffer.
+//! Encoding of messages to clients. A compact result is pasted from the engine's bytes, and JSON is derived from them.
+//! Large results are only referenced, so that all subscriptions to a view write them from one buffer.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_progress::Version;
-use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::change::{ChangeBody, DecodeError, JsonWriter};
 use livejoin_protocol::client::ServerMessage;
-use livejoin_protocol::view::{FetchKind, Handle};
+use livejoin_protocol::compact::{self, MessageHeader, ResultHeader, SentDescriptions};
+use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 use serde::Serialize;
 
 use crate::ClientError;
@@ -20,52 +21,75 @@ pub(crate) const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 /// Below this size, a copy is cheaper than a write of its own.
 pub(crate) const SHARED_BYTES_MIN: usize = 64 << 10;
 
-/// The text messages of one write to one connection.
+/// The JSON of large changes that is kept from one connection's write to the next.
+const JSON_CACHE_BYTES_MAX: usize = 64 << 20;
+
+/// How a connection receives results and heartbeats. All other messages are JSON.
+#[derive(Debug)]
+pub(crate) enum MessageFormat {
+    Json,
+    Compact(SentDescriptions),
+}
+
+impl MessageFormat {
+    pub fn new(is_compact: bool) -> Self {
+        if is_compact { Self::Compact(SentDescriptions::default()) } else { Self::Json }
+    }
+}
+
+/// The messages of one write to one connection.
 #[derive(Debug, Default)]
 pub struct MessageBuffer {
     bytes: Vec<u8>,
     end_offsets: Vec<usize>,
-    /// Each with the offset in `bytes` at which it belongs, which is inside a message.
+    /// Each with the offset in `bytes` at which it belongs, which is above the start of its message.
     shared_parts: Vec<(usize, Bytes)>,
     /// Pays for the copies that the transport keeps.
     account: Option<Arc<Account>>,
+    json_writer: JsonWriter,
+    /// The buffer of each recent large change, and its JSON.
+    json_cache: Vec<(Bytes, Bytes)>,
 }
 
-/// One JSON object in UTF-8.
+/// One JSON object in UTF-8, or one binary message.
 #[derive(Clone, Copy)]
-pub struct TextMessage<'a> {
+pub struct EncodedMessage<'a> {
     /// The offset of `bytes` in the buffer.
     start: usize,
     bytes: &'a [u8],
     shared_parts: &'a [(usize, Bytes)],
 }
 
-pub enum TextPart<'a> {
+pub enum MessagePart<'a> {
     Inline(&'a [u8]),
     /// The transport should keep a clone instead of a copy.
     Shared(&'a Bytes),
 }
 
-impl<'a> TextMessage<'a> {
+impl<'a> EncodedMessage<'a> {
+    pub fn is_binary(self) -> bool {
+        compact::is_binary_message(self.bytes)
+    }
+
     pub fn get_length(self) -> usize {
         self.bytes.len() + self.shared_parts.iter().map(|(_, part)| part.len()).sum::<usize>()
     }
 
-    pub fn visit_parts(self, mut visit: impl FnMut(TextPart<'a>)) {
+    pub fn visit_parts(self, mut visit: impl FnMut(MessagePart<'a>)) {
         let mut start = 0;
         for (offset, part) in self.shared_parts {
-            visit(TextPart::Inline(&self.bytes[start..offset - self.start]));
-            visit(TextPart::Shared(part));
+            visit(MessagePart::Inline(&self.bytes[start..offset - self.start]));
+            visit(MessagePart::Shared(part));
             start = offset - self.start;
         }
-        visit(TextPart::Inline(&self.bytes[start..]));
+        visit(MessagePart::Inline(&self.bytes[start..]));
     }
 
     pub fn to_vec(self) -> Vec<u8> {
         let mut text = Vec::with_capacity(self.get_length());
         self.visit_parts(|part| match part {
-            TextPart::Inline(bytes) => text.extend_from_slice(bytes),
-            TextPart::Shared(bytes) => text.extend_from_slice(bytes),
+            MessagePart::Inline(bytes) => text.extend_from_slice(bytes),
+            MessagePart::Shared(bytes) => text.extend_from_slice(bytes),
         });
         text
     }
@@ -92,14 +116,32 @@ pub(crate) struct ResultEntry<'a> {
     pub body: &'a ChangeBody,
 }
 
+impl ResultEntry<'_> {
+    fn has_description(&self) -> bool {
+        self.is_first || matches!(self.kind, Some(FetchKind::Reset(_)))
+    }
+
+    fn is_resumed(&self) -> bool {
+        self.is_first && !self.is_rewound && matches!(self.kind, Some(FetchKind::Resumed) | None)
+    }
+
+    fn get_reset(&self) -> Option<ResetReason> {
+        match self.kind {
+            _ if self.is_rewound => Some(ResetReason::Rewind),
+            Some(FetchKind::Reset(reason)) => Some(reason),
+            _ => None,
+        }
+    }
+}
+
 impl MessageBuffer {
-    pub fn iter(&self) -> impl Iterator<Item = TextMessage<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = EncodedMessage<'_>> {
         let (mut next_start, mut later_parts) = (0, self.shared_parts.as_slice());
         self.end_offsets.iter().map(move |&end| {
             let start = std::mem::replace(&mut next_start, end);
-            let part_count = later_parts.partition_point(|(offset, _)| *offset < end);
+            let part_count = later_parts.partition_point(|(offset, _)| *offset <= end);
             let shared_parts = later_parts.split_off(..part_count).expect("the count is within the slice");
-            TextMessage { start, bytes: &self.bytes[start..end], shared_parts }
+            EncodedMessage { start, bytes: &self.bytes[start..end], shared_parts }
         })
     }
 
@@ -132,12 +174,26 @@ impl MessageBuffer {
         self.end_offsets.clear();
         self.shared_parts.clear();
         self.account = None;
+        if self.json_cache.iter().map(|(_, json)| json.len()).sum::<usize>() > JSON_CACHE_BYTES_MAX {
+            self.clear_json_cache();
+        }
+    }
+
+    pub(crate) fn clear_json_cache(&mut self) {
+        self.json_cache.clear();
+    }
+
+    pub(crate) fn append_heartbeat(&mut self, format: &MessageFormat) {
+        match format {
+            MessageFormat::Json => self.append_message(&ServerMessage::Heartbeat { next_bytes: None }),
+            MessageFormat::Compact(_) => self.end_offsets.push(self.bytes.len()),
+        }
     }
 
     /// Appends `message`, and discards any results message that was started and not finished.
     pub(crate) fn append_message(&mut self, message: &ServerMessage) {
         self.bytes.truncate(self.end_offsets.last().copied().unwrap_or(0));
-        self.shared_parts.retain(|(offset, _)| *offset < self.bytes.len());
+        self.shared_parts.retain(|(offset, _)| *offset <= self.bytes.len());
         append_json(&mut self.bytes, message);
         self.end_offsets.push(self.bytes.len());
     }
@@ -162,7 +218,11 @@ impl MessageBuffer {
         self.append_message(&ServerMessage::Error { id, code, message });
     }
 
-    pub(crate) fn start_results(&mut self, message: ResultsMessage, version: Version) {
+    pub(crate) fn start_results(&mut self, format: &MessageFormat, message: ResultsMessage, version: Version) {
+        if let MessageFormat::Compact(_) = format {
+            let is_update = message == ResultsMessage::Update;
+            return MessageHeader { is_update, version, members: None }.append_to(&mut self.bytes);
+        }
         self.append_text(match message {
             ResultsMessage::Subscribed => r#"{"type":"subscribed","version":"#,
             ResultsMessage::Update => r#"{"type":"update","version":"#,
@@ -171,36 +231,83 @@ impl MessageBuffer {
         self.append_text(r#","results":["#);
     }
 
-    pub(crate) fn append_result(&mut self, entry: ResultEntry<'_>) {
+    pub(crate) fn append_result(
+        &mut self,
+        format: &mut MessageFormat,
+        entry: ResultEntry<'_>,
+    ) -> Result<(), DecodeError> {
+        match format {
+            MessageFormat::Json => self.append_json_result(entry)?,
+            MessageFormat::Compact(descriptions) => self.append_compact_result(descriptions, entry),
+        }
+        Ok(())
+    }
+
+    fn append_compact_result(&mut self, descriptions: &mut SentDescriptions, entry: ResultEntry<'_>) {
+        let ResultEntry { id, query, handle, body, .. } = entry;
+        // Only a fetch answer changes the tags of a handle.
+        let header = if entry.is_first || entry.is_rewound || entry.kind.is_some() {
+            let register = || descriptions.register_description(&query.description_json, query.description_hash);
+            let description = entry.has_description().then(register);
+            let (is_resumed, reset, is_difference) = (entry.is_resumed(), entry.get_reset(), entry.is_rewound);
+            ResultHeader::Long { handle, is_resumed, reset, is_difference, description }
+        } else {
+            ResultHeader::Short { checksum: handle.checksum }
+        };
+        let operations = body.get_operations();
+        header.append_to(&mut self.bytes, id, operations.len());
+        if operations.len() >= SHARED_BYTES_MIN {
+            self.shared_parts.push((self.bytes.len(), body.share_operations()));
+        } else {
+            self.bytes.extend_from_slice(operations);
+        }
+    }
+
+    fn append_json_result(&mut self, entry: ResultEntry<'_>) -> Result<(), DecodeError> {
+        let ResultEntry { query, body, .. } = entry;
         self.append_text(if self.bytes.ends_with(b"[") { r#"{"id":"# } else { r#",{"id":"# });
         append_json(&mut self.bytes, &entry.id);
         self.append_text(r#","handle":""#);
         self.bytes.extend_from_slice(&entry.handle.encode_text());
         self.append_text("\"");
-        if entry.is_first || matches!(entry.kind, Some(FetchKind::Reset(_))) {
+        if entry.has_description() {
             self.append_text(r#","columns":"#);
             self.bytes.extend_from_slice(&entry.query.columns_json);
             self.append_text(if entry.query.is_ordered { r#","ordered":true"# } else { r#","ordered":false"# });
         }
-        match entry.kind {
-            _ if entry.is_rewound => self.append_text(r#","reset":"rewind","difference":true"#),
-            Some(FetchKind::Resumed) | None if entry.is_first => self.append_text(r#","resumed":true"#),
-            Some(FetchKind::Reset(reason)) => {
-                self.append_text(r#","reset":"#);
-                append_json(&mut self.bytes, &reason);
-            }
-            _ => {}
+        if let Some(reason) = entry.get_reset() {
+            self.append_text(r#","reset":"#);
+            append_json(&mut self.bytes, &reason);
         }
-        if entry.body.get_size_bytes() >= SHARED_BYTES_MIN {
-            self.shared_parts.push((self.bytes.len(), entry.body.share_members()));
+        self.append_text(if entry.is_rewound { r#","difference":true"# } else { "" });
+        self.append_text(if entry.is_resumed() { r#","resumed":true"# } else { "" });
+        if body.get_expanded_bytes() >= SHARED_BYTES_MIN {
+            let members = self.share_json_members(query, body)?;
+            self.shared_parts.push((self.bytes.len(), members));
         } else {
-            self.bytes.extend_from_slice(entry.body.get_members());
+            self.json_writer.append_members(&mut self.bytes, body, &query.column_names, query.is_ordered)?;
         }
         self.append_text("}");
+        Ok(())
     }
 
-    pub(crate) fn finish_results(&mut self) {
-        self.append_text("]}");
+    fn share_json_members(&mut self, query: &PreparedQuery, body: &ChangeBody) -> Result<Bytes, DecodeError> {
+        // An entry keeps its buffer allocated, so an equal address is an equal change.
+        let buffer = body.share_buffer();
+        if let Some((_, json)) = self.json_cache.iter().find(|(cached, _)| cached.as_ptr() == buffer.as_ptr()) {
+            return Ok(json.clone());
+        }
+        let mut json = Vec::new();
+        JsonWriter::default().append_members(&mut json, body, &query.column_names, query.is_ordered)?;
+        let json = Bytes::from(json.into_boxed_slice());
+        self.json_cache.push((buffer, json.clone()));
+        Ok(json)
+    }
+
+    pub(crate) fn finish_results(&mut self, format: &MessageFormat) {
+        if let MessageFormat::Json = format {
+            self.append_text("]}");
+        }
         self.end_offsets.push(self.bytes.len());
     }
 

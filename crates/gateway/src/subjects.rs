@@ -155,14 +155,14 @@ impl Subjects {
 #[cfg(test)]
 mod tests {
     use livejoin_progress::Version;
-    use livejoin_protocol::change::ChangeWriter;
+    use livejoin_protocol::change::{ChangeWriter, Value};
     use livejoin_protocol::view::Handle;
     use slotmap::SlotMap;
 
     use super::*;
     use crate::catalog::PreparedQuery;
-    use crate::output::{ResultEntry, ResultsMessage};
-    use crate::{MessageBuffer, TextPart};
+    use crate::output::{MessageFormat, ResultEntry, ResultsMessage};
+    use crate::{MessageBuffer, MessagePart};
 
     #[test]
     fn hold_one_copy_of_a_result_for_all_its_subscriptions_and_refuse_only_its_subject() {
@@ -173,24 +173,30 @@ mod tests {
             subjects.admit_connection(id, subject.into(), &config).map(|()| id).unwrap()
         });
         let mut writer = ChangeWriter::default();
-        writer.append_delete(&vec![b'k'; 400 << 10]);
-        let mut body = writer.finish_body(&[]);
+        (0..27_000).for_each(|index| writer.append_insert(&[0; 12], index % 2048, 0, std::iter::empty::<Value>()));
+        let mut body = writer.finish_body();
         subjects.charge_change(reader, &mut body);
-        let members = body.get_members();
         let (query, mut output) = (PreparedQuery::default(), MessageBuffer::default());
-        output.start_results(ResultsMessage::Update, Version::INITIAL);
-        for id in 0..256 {
-            let (handle, body) = (Handle { log_tag: 0, query_tag: 0, checksum: 0 }, &body);
-            let (kind, is_first, is_rewound) = (None, false, false);
-            output.append_result(ResultEntry { id, query: &query, handle, kind, is_first, is_rewound, body });
+        for format in &mut [false, true].map(MessageFormat::new) {
+            output.start_results(format, ResultsMessage::Update, Version::INITIAL);
+            for id in 0..256 {
+                let (handle, body) = (Handle { log_tag: 0, query_tag: 0, checksum: 0 }, &body);
+                let (kind, is_first, is_rewound) = (None, false, false);
+                let entry = ResultEntry { id, query: &query, handle, kind, is_first, is_rewound, body };
+                output.append_result(format, entry).unwrap();
+            }
+            output.finish_results(format);
         }
-        output.finish_results();
-        let (message, mut copied_bytes) = (output.iter().next().unwrap(), 0);
-        message.visit_parts(|part| match part {
-            TextPart::Inline(bytes) => copied_bytes += bytes.len(),
-            TextPart::Shared(bytes) => assert_eq!(bytes.as_ptr(), members.as_ptr()),
-        });
-        assert!(copied_bytes < 32 << 10 && message.get_length() == copied_bytes + 256 * members.len());
+        for message in output.iter() {
+            let (mut copied_bytes, mut shared_parts) = (0, Vec::new());
+            message.visit_parts(|part| match part {
+                MessagePart::Inline(bytes) => copied_bytes += bytes.len(),
+                MessagePart::Shared(bytes) => shared_parts.push(bytes.as_ptr_range()),
+            });
+            assert!(copied_bytes < 32 << 10);
+            assert_eq!(shared_parts, vec![shared_parts[0].clone(); 256]);
+            assert_eq!(shared_parts[0] == body.get_operations().as_ptr_range(), message.is_binary());
+        }
         assert_eq!(subjects.check_held_bytes(reader, &config), Ok(()));
 
         let _second_result = subjects.charge_bytes(reader, vec![b' '; 400 << 10].into());

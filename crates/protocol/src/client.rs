@@ -48,6 +48,9 @@ pub enum ClientMessage {
         /// Present if the client follows `ServerMessage::Route`: how often it has been asked to move.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         move_count: Option<u32>,
+        /// Whether the client understands the binary messages of [`crate::compact`].
+        #[serde(default)]
+        compact: bool,
     },
     /// Asks for `ServerMessage::Description` and `ServerMessage::Gaps`.
     Describe {
@@ -322,16 +325,23 @@ impl Handle {
 
     /// Returns the handle's text form, which is unpadded base64url.
     pub fn encode_text(self) -> [u8; Self::TEXT_LENGTH] {
-        let bits = u128::from(self.log_tag) << 96 | u128::from(self.query_tag) << 64 | u128::from(self.checksum);
         let mut text = [0; Self::TEXT_LENGTH];
-        URL_SAFE_NO_PAD.encode_slice(bits.to_be_bytes(), &mut text).expect("16 bytes take 22 characters");
+        URL_SAFE_NO_PAD.encode_slice(self.encode_bytes(), &mut text).expect("16 bytes take 22 characters");
         text
     }
 
     /// Returns `None` if `text` is not the text form of a handle.
     pub fn decode_text(text: &str) -> Option<Self> {
-        let bits = u128::from_be_bytes(URL_SAFE_NO_PAD.decode(text).ok()?.try_into().ok()?);
-        Some(Self { log_tag: (bits >> 96) as u32, query_tag: (bits >> 64) as u32, checksum: bits as u64 })
+        Some(Self::decode_bytes(URL_SAFE_NO_PAD.decode(text).ok()?.try_into().ok()?))
+    }
+
+    pub fn encode_bytes(self) -> [u8; 16] {
+        (u128::from(self.log_tag) << 96 | u128::from(self.query_tag) << 64 | u128::from(self.checksum)).to_be_bytes()
+    }
+
+    pub fn decode_bytes(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_be_bytes(bytes);
+        Self { log_tag: (bits >> 96) as u32, query_tag: (bits >> 64) as u32, checksum: bits as u64 }
     }
 }
 

@@ -6,6 +6,7 @@
 pub mod attestation;
 pub mod change;
 pub mod client;
+pub mod compact;
 pub mod frame;
 mod params;
 pub mod part_batch;

@@ -3,7 +3,7 @@
 use livejoin_cluster::{Member, MemberState, Placement};
 use livejoin_data::{PartitionId, StreamId, TableId};
 use livejoin_protocol::attestation::UpstreamState;
-use livejoin_protocol::change::{ChangeWriter, ColumnNames};
+use livejoin_protocol::change::{self, ChangeWriter};
 use livejoin_protocol::frame::{FrameEncoder, append_value};
 use livejoin_protocol::record::{LogId, LogTopology, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::versioning::{ProtocolVersion, run_with_version};
@@ -69,12 +69,13 @@ fn format_frames(version: ProtocolVersion) -> String {
 
 fn format_result_change(version: ProtocolVersion) -> String {
     let mut writer = ChangeWriter::default();
-    let append_text = |output: &mut Vec<u8>, text: &str| output.extend_from_slice(text.as_bytes());
-    writer.append_insert(b"a", ["1", "null"].into_iter(), append_text);
-    writer.append_update(b"b", [(1, "true")].into_iter(), &ColumnNames::new(["id", "done"].into_iter()), append_text);
-    writer.append_delete(b"c");
-    writer.append_index(b"a", 200);
-    format_value(&writer.finish_body(&[4]), version)
+    let values =
+        [change::Value::Integer(1), change::Value::Null, change::Value::String(b"a"), change::Value::String(b"a")];
+    writer.append_insert(&[1; 12], 200, values.len(), values.into_iter());
+    writer.append_update(&[2; 12], 3, [(1, change::Value::Json(b"true"))].into_iter());
+    writer.append_delete(&[3; 12], 4);
+    writer.append_move(&[2; 12], 3, 0);
+    format_value(&writer.finish_body(), version)
 }
 
 /// Covers what a layout does not show: framing, hashes, and the contents of byte strings.

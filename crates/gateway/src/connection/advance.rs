@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::STALENESS_THRESHOLD;
+use livejoin_protocol::change::DecodeError;
 use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
 
 use super::catch_up::CatchUp;
@@ -16,8 +17,7 @@ use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, PendingGroup, Services};
 use crate::engines::{CursorStatus, Engines, VERSION_MAX, Wait};
 use crate::freshness::LAG_THRESHOLD;
-use crate::merge::MergeError;
-use crate::output::ResultsMessage;
+use crate::output::{MessageFormat, ResultsMessage};
 use crate::{ClientError, ConnectionId, Termination};
 
 /// The versions at which a set of cursors can all be read. Empty if `lower > upper`.
@@ -29,10 +29,10 @@ struct ReadableRange {
     reset_bytes: usize,
 }
 
-impl From<MergeError> for Termination {
-    fn from(error: MergeError) -> Self {
-        tracing::error!(%error, "cannot merge the changes of a result");
-        ClientError::new(error_code::INTERNAL, "the gateway cannot merge the changes of a result").into()
+impl From<DecodeError> for Termination {
+    fn from(error: DecodeError) -> Self {
+        tracing::error!(%error, "cannot decode the changes of a result");
+        ClientError::new(error_code::INTERNAL, "the gateway cannot decode the changes of a result").into()
     }
 }
 
@@ -290,6 +290,7 @@ impl Connection {
         Ok(append_results(
             services,
             self.id,
+            &mut self.format,
             ResultsMessage::Subscribed,
             &mut self.active_subscriptions[first_index..],
             version,
@@ -361,7 +362,8 @@ impl Connection {
         self.reset_at = None;
         self.report_version_age(services, version);
         self.schedule_empty_update(services.now);
-        Ok(append_results(services, self.id, ResultsMessage::Update, &mut self.active_subscriptions, version)?)
+        let Self { id, format, active_subscriptions, .. } = self;
+        Ok(append_results(services, *id, format, ResultsMessage::Update, active_subscriptions, version)?)
     }
 }
 
@@ -372,7 +374,7 @@ impl PendingGroup {
         services: &Services,
         connection: ConnectionId,
         version: Version,
-    ) -> Result<bool, MergeError> {
+    ) -> Result<bool, DecodeError> {
         for subscription in &self.subscriptions {
             if subscription.prepare_merge(services, &mut self.prepared_merges, connection, version)? {
                 return Ok(true);
@@ -430,15 +432,16 @@ fn end_failed_subscriptions(services: &mut Services, subscriptions: &mut Vec<Sub
 fn append_results(
     services: &mut Services,
     connection: ConnectionId,
+    format: &mut MessageFormat,
     message: ResultsMessage,
     subscriptions: &mut [Subscription],
     version: Version,
-) -> Result<(), MergeError> {
-    services.output.start_results(message, version);
+) -> Result<(), DecodeError> {
+    services.output.start_results(format, message, version);
     for subscription in subscriptions {
-        subscription.append_result(services, connection, message, version)?;
+        subscription.append_result(services, connection, format, message, version)?;
         subscription.consume_changes(&mut services.engines, version);
     }
-    services.output.finish_results();
+    services.output.finish_results(format);
     Ok(())
 }

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::{PartitionId, prefetch_value};
 use livejoin_progress::{PositionGap, TimelineHistory, Version};
-use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, SubscriptionRequest, error_code};
+use livejoin_protocol::client::{QueryRequest, StaleCause, SubscriptionRequest, error_code};
 use slotmap::Key;
 use smallvec::SmallVec;
 
@@ -43,6 +43,7 @@ use crate::directory::Directory;
 use crate::engines::{Engines, Wait};
 use crate::freshness::Freshness;
 use crate::merge::MergeCache;
+use crate::output::MessageFormat;
 use crate::{
     Authenticator, ClientError, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer, Termination, TokenError,
 };
@@ -173,6 +174,7 @@ pub(crate) struct Connection {
     route_state: RouteState,
     /// The partition toward which `Services::directory` counts the connection.
     pub partition: Option<PartitionId>,
+    format: MessageFormat,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
     /// The version of the client's previous connection, until the first `subscribed`.
@@ -219,6 +221,7 @@ impl Connection {
             accepts_unknown_outcome: false,
             route_state: RouteState::Unsupported,
             partition: None,
+            format: MessageFormat::Json,
             version: None,
             previous_version: None,
             unissued_ranges_revision: None,
@@ -298,7 +301,7 @@ impl Connection {
             self.advance_version(services)?;
         }
         if is_heartbeat_due && services.output.get_message_count() == 0 {
-            services.output.append_message(&ServerMessage::Heartbeat { next_bytes: None });
+            services.output.append_heartbeat(&self.format);
         }
         // A one-shot query, a resume, and a `sync` without subscriptions may wait for one link, which may no longer be
         // the best one. An attestation wakes no connection.

@@ -9,6 +9,7 @@ use livejoin_protocol::client::{ClientMessage, LogVersion, ServerMessage, error_
 use super::route::RouteState;
 use super::subscription::Subscriber;
 use super::{Connection, ConnectionKind, Credentials, Services};
+use crate::output::MessageFormat;
 use crate::subjects::format_subject;
 use crate::{ClientError, Termination};
 
@@ -31,9 +32,13 @@ impl Connection {
         };
         self.admit_requests(services, request_count)?;
         match (message, self.credentials.is_some()) {
-            (ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown, move_count }, false) => {
+            (
+                ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown, move_count, compact },
+                false,
+            ) => {
                 self.route_state =
                     move_count.map_or(RouteState::Unsupported, |move_count| RouteState::Due { move_count });
+                self.format = MessageFormat::new(compact);
                 self.accepts_suspension = suspension;
                 self.accepts_unknown_outcome = outcome_unknown;
                 self.accepts_reset_differences = reset_differences;

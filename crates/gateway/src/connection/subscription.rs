@@ -6,7 +6,7 @@ use std::iter::{Chain, Copied, Once};
 use std::sync::Arc;
 
 use livejoin_progress::Version;
-use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::change::{self, ChangeBody, DecodeError};
 use livejoin_protocol::client::{Params, ResumeToken, Staleness, SubscriptionRequest, error_code};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 use livejoin_sql::JsonObject;
@@ -15,8 +15,8 @@ use smallvec::SmallVec;
 use super::Services;
 use crate::catalog::{PreparedQuery, ViewSpec};
 use crate::engines::{CursorId, CursorRole, CursorStart, CursorStatus, Engines, VERSION_MAX};
-use crate::merge::{self, MergeCache, MergeError};
-use crate::output::{ResultEntry, ResultsMessage, SHARED_BYTES_MIN, append_json};
+use crate::merge::MergeCache;
+use crate::output::{MessageFormat, ResultEntry, ResultsMessage, SHARED_BYTES_MIN, append_json};
 use crate::subjects::format_claim;
 use crate::{ClientError, ConnectionId, GatewayMetrics};
 
@@ -233,9 +233,10 @@ impl Subscription {
         &self,
         services: &mut Services,
         connection: ConnectionId,
+        format: &mut MessageFormat,
         message: ResultsMessage,
         version: Version,
-    ) -> Result<(), MergeError> {
+    ) -> Result<(), DecodeError> {
         let Services { engines, output, merge_cache, metrics, unix_time_us, .. } = services;
         let is_first = message == ResultsMessage::Subscribed;
         if !is_first && engines.is_cursor_idle(self.result) {
@@ -254,7 +255,8 @@ impl Subscription {
             }
         };
         let is_rewound = engines.is_result_discarded(self.result);
-        output.append_result(ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, is_rewound, body });
+        let entry = ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, is_rewound, body };
+        output.append_result(format, entry)?;
         metrics.deliveries.inc();
         if let Some(commit_time_us) = engines.get_oldest_commit_time_us(self.result, version) {
             metrics.delivery_latency_seconds.observe(unix_time_us.saturating_sub(commit_time_us) as f64 / 1e6);
@@ -274,9 +276,9 @@ impl Subscription {
         cache: &mut MergeCache,
         connection: ConnectionId,
         version: Version,
-    ) -> Result<bool, MergeError> {
+    ) -> Result<bool, DecodeError> {
         let (_, changes) = services.engines.read_changes(self.result, version);
-        let size_bytes: usize = changes.clone().map(|change| change.body.get_size_bytes()).sum();
+        let size_bytes: usize = changes.clone().map(|change| change.body.get_expanded_bytes()).sum();
         if size_bytes < SHARED_BYTES_MIN || changes.clone().nth(1).is_none() {
             return Ok(false);
         }
@@ -289,9 +291,9 @@ impl Subscription {
         metrics: &GatewayMetrics,
         connection: ConnectionId,
         version: Version,
-    ) -> Result<ChangeBody, MergeError> {
+    ) -> Result<ChangeBody, DecodeError> {
         metrics.merges.inc();
-        let mut body = merge::merge_changes(engines.read_changes(self.result, version).1, &self.query.column_names)?;
+        let mut body = change::merge_changes(engines.read_changes(self.result, version).1)?;
         engines.subjects.charge_change(connection, &mut body);
         Ok(body)
     }
@@ -304,7 +306,7 @@ impl Subscription {
     }
 
     /// Returns the answer to a one-shot query at `version`.
-    pub fn encode_rows(&self, services: &Services, version: Version) -> Result<Vec<u8>, MergeError> {
+    pub fn encode_rows(&self, services: &Services, version: Version) -> Result<Vec<u8>, DecodeError> {
         let mut body = br#"{"version":"#.to_vec();
         append_json(&mut body, &version);
         body.extend_from_slice(br#","log_tag":"#);
@@ -316,7 +318,7 @@ impl Subscription {
         body.extend_from_slice(br#","columns":"#);
         body.extend_from_slice(&self.query.columns_json);
         body.extend_from_slice(br#","rows":"#);
-        merge::append_rows(&mut body, services.engines.read_changes(self.result, version).1)?;
+        change::append_json_rows(&mut body, services.engines.read_changes(self.result, version).1)?;
         body.push(b'}');
         Ok(body)
     }

@@ -1,18 +1,12 @@
 //! What the gateway has adopted from the engines' contexts.
 
-use std::sync::Arc;
-
 use livejoin_progress::{TimelineHistory, Version};
-use rustc_hash::FxHashMap;
-
-use crate::catalog::PreparedQuery;
 
 pub struct KnownLog {
     /// The version of the newest context. No fetch is answered below it.
     pub context_version: Version,
     /// From this version on, the log has no fork or gap, and every deploy has been adopted. No result is sent below it.
     pub known_history_start: Version,
-    pub queries_by_fingerprint: FxHashMap<u64, Arc<PreparedQuery>>,
     pub(super) timelines: TimelineHistory,
 }
 
@@ -21,7 +15,6 @@ impl KnownLog {
         Self {
             context_version: Version::INITIAL,
             known_history_start: Version::INITIAL,
-            queries_by_fingerprint: FxHashMap::default(),
             timelines: TimelineHistory::default(),
         }
     }

@@ -22,7 +22,7 @@ use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use super::event_stream::{KEEPALIVE_EVENT, QueryOutput, encode_events};
 use super::stream::ClientStream;
 use crate::output::RETAINED_BUFFER_BYTES;
-use crate::{ClientTransport, ConnectionId, MessageBuffer, Termination, TextPart, Writability};
+use crate::{ClientTransport, ConnectionId, MessageBuffer, MessagePart, Termination, Writability};
 
 /// The bytes that one socket writes before other tasks run.
 const TURN_BYTES_MAX: usize = 1 << 20;
@@ -150,10 +150,11 @@ impl ClientTransport for SocketTransport {
             socket.set_blocked();
         }
         for message in messages.iter() {
-            append_frame_header(frames, OpCode::Data(Data::Text), message.get_length());
+            let data = if message.is_binary() { Data::Binary } else { Data::Text };
+            append_frame_header(frames, OpCode::Data(data), message.get_length());
             message.visit_parts(|part| match part {
-                TextPart::Inline(bytes) => frames.extend_from_slice(bytes),
-                TextPart::Shared(bytes) => {
+                MessagePart::Inline(bytes) => frames.extend_from_slice(bytes),
+                MessagePart::Shared(bytes) => {
                     socket.write_bytes(frames, |remainder| messages.copy_unsent_bytes(remainder));
                     frames.clear();
                     socket.write_bytes(bytes, |remainder| bytes.slice_ref(remainder));

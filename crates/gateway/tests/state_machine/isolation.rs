@@ -42,6 +42,7 @@ fn serve_another_subject_while_one_keeps_opening_connections() {
             suspension: false,
             outcome_unknown: false,
             move_count: None,
+            compact: false,
         };
         cluster.send_message(client, hello);
         cluster.run_for_ms(1);
@@ -82,7 +83,7 @@ fn count_small_fetch_answers_that_wait_for_a_slow_view() {
 
 #[test]
 fn limit_the_fetch_answers_of_active_subscriptions() {
-    for (row_count, is_above_limit) in [(200, false), (5000, true)] {
+    for (row_count, is_above_limit) in [(200, false), (10_000, true)] {
         let mut cluster =
             Cluster::start_with_config(GatewayConfig { max_unsent_bytes: UNSENT_BYTES_MAX, ..Default::default() });
         let client = cluster.add_client(&[("items", 0), ("items", 1)]);
@@ -115,7 +116,7 @@ fn charge_a_shared_buffer_only_to_the_subjects_that_hold_it() {
         if holder == "answer" {
             cluster.end_views("items", 0, EndCause::Invalidated);
         }
-        commit_list(&mut cluster, 5000);
+        commit_list(&mut cluster, 10_000);
         cluster.run_for_ms(20);
         cluster.assert_current(reader);
         clients.into_iter().for_each(|client| cluster.subscribe_views(client, &[("items", 2)]));
@@ -139,7 +140,7 @@ fn release_a_cached_answer_from_its_subject_once_it_is_sent() {
 
 #[test]
 fn cache_only_the_results_that_fit_the_buffer_limit() {
-    let config = GatewayConfig { cache_results: true, max_buffer_bytes: 8000, ..Default::default() };
+    let config = GatewayConfig { cache_results: true, max_buffer_bytes: 5000, ..Default::default() };
     let mut cluster = Cluster::start_with_config(config);
     let rows = Vec::from_iter((0..200).map(|key| (key, [key.into(); 2])));
     (0..2).for_each(|list_id| _ = cluster.commit_rows(Table::Items, list_id, &rows));

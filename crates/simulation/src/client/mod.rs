@@ -1,5 +1,6 @@
 //! Browser tabs, which check everything that a gateway sends them.
 
+mod compact;
 mod one_shot;
 mod rules;
 mod sockets;

@@ -15,8 +15,8 @@ pub struct Subscription {
     pub minimum_version: Version,
     /// The newest handle and version.
     pub token: Option<ResumeToken>,
-    column_names: Vec<String>,
-    rows: Vec<(String, ResultRow)>,
+    pub(super) column_names: Vec<String>,
+    pub(super) rows: Vec<(String, ResultRow)>,
 }
 
 impl Subscription {
@@ -37,7 +37,7 @@ impl Subscription {
         rows
     }
 
-    pub fn apply_result(&mut self, result: &SubscriptionResult) {
+    pub fn apply_result(&mut self, result: &SubscriptionResult, is_compact: bool) {
         if let Some(columns) = &result.columns {
             self.column_names = columns.iter().map(|column| column.name.clone()).collect();
             assert_eq!(result.ordered.unwrap_or(false), self.view.is_ordered(), "wrong `ordered` in {result:?}");
@@ -50,7 +50,8 @@ impl Subscription {
         assert_eq!(keys.len(), key_count, "repeated key in {result:?}");
         for (key, row) in &result.insert {
             assert!(self.rows.iter().all(|(held, _)| held != key), "duplicate: inserted key {key} is held: {result:?}");
-            assert_eq!(result.index.contains_key(key), self.view.is_ordered(), "wrong index of {key} in {result:?}");
+            let has_index = is_compact || self.view.is_ordered();
+            assert_eq!(result.index.contains_key(key), has_index, "wrong index of {key} in {result:?}");
             self.rows.push((key.clone(), row.clone()));
         }
         for (key, values) in &result.update {

@@ -7,10 +7,12 @@ use livejoin_cluster::Role;
 use livejoin_gateway::{ConnectionId, Gateway, Termination};
 use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, ResumeToken, ServerMessage, StaleCause, SubscriptionResult};
+use livejoin_protocol::compact::is_binary_message;
 use livejoin_protocol::view::ResetReason;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::compact::CompactTranslator;
 use super::rules::Transition;
 use super::sockets::{SocketAddress, sign_token};
 use super::subscription::Subscription;
@@ -47,6 +49,7 @@ struct Connection {
     stale_cause: Option<StaleCause>,
     /// Every unread message was written at this time or later.
     read_at: Duration,
+    translator: CompactTranslator,
 }
 
 pub struct Tab {
@@ -60,6 +63,7 @@ pub struct Tab {
     /// Without a value, the connections alternate.
     pub accepts_suspension: Option<bool>,
     user_id: i64,
+    is_compact: bool,
     connection: Option<Connection>,
     subscriptions: BTreeMap<u64, Subscription>,
     next_subscription_id: u64,
@@ -77,6 +81,7 @@ impl Tab {
             gateway_node: None,
             accepts_suspension: Some(false),
             user_id,
+            is_compact: user_id % 3 != 0,
             connection: None,
             subscriptions: BTreeMap::new(),
             next_subscription_id: 0,
@@ -211,6 +216,7 @@ impl Tab {
             syncs: BTreeSet::new(),
             stale_cause: None,
             read_at: cluster.network.now,
+            translator: CompactTranslator::default(),
         });
         self.statistics.connection_count += 1;
         let reset_differences = (self.user_id as u64 + self.statistics.connection_count).is_multiple_of(2);
@@ -222,6 +228,7 @@ impl Tab {
             suspension,
             outcome_unknown: true,
             move_count: None,
+            compact: self.is_compact,
         }];
         self.request_subscriptions(0);
         self.send_messages(cluster);
@@ -257,7 +264,11 @@ impl Tab {
         tracing::debug!(received = %String::from_utf8_lossy(text));
         let connection = self.connection.as_mut().expect("a message comes from a connection");
         let old_version = connection.version;
-        match serde_json::from_slice(text).expect("a server message is valid") {
+        let message = match is_binary_message(text) {
+            true => connection.translator.translate_message(text, &self.subscriptions),
+            false => serde_json::from_slice(text).expect("a server message is valid"),
+        };
+        match message {
             ServerMessage::Update { version, results } => {
                 assert!(Some(version) > old_version, "version order: update at {version} follows {old_version:?}");
                 self.apply_results(rules, version, &results, false);
@@ -322,7 +333,7 @@ impl Tab {
         }
         for (id, subscription) in self.subscriptions.iter_mut().filter(|(_, subscription)| subscription.is_active) {
             let (result, old_rows) = (results_by_id.get(id).copied(), subscription.list_rows());
-            result.inspect(|result| subscription.apply_result(result));
+            result.inspect(|result| subscription.apply_result(result, self.is_compact));
             let rows = subscription.list_rows();
             let (view, reset) = (subscription.view, result.and_then(|result| result.reset));
             let record = match subscription.token {

@@ -4,13 +4,13 @@
 //! while a slow one is awaited, and then the reverse, the connection would never advance. So such a cursor merges the
 //! deltas into its answer, which the size of the result bounds.
 
-use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::change::{ChangeBody, merge_changes};
 use livejoin_protocol::view::{FetchKind, ResultChange};
 
 use super::CursorContext;
 use super::cursor::{Cursor, CursorState};
 use crate::engines::{CursorId, VERSION_MAX};
-use crate::merge::{MergeCache, merge_changes};
+use crate::merge::MergeCache;
 
 /// The merges for the cursors of one view, up to its newest delta.
 #[derive(Default)]
@@ -27,7 +27,6 @@ impl Compactions {
         let view = &views[cursor.view];
         let CursorState::Attached { version, answer: Some(ref answer) } = cursor.state else { return false };
         let Some(last_delta) = view.get_deltas().get_newest_delta() else { return false };
-        let Some(query) = log.queries_by_fingerprint.get(&view.get_spec().query_fingerprint) else { return false };
         // The denial of an active subscription and the reset at a fork are decided from single changes.
         let has_denial = || cursor.read_changes(views, VERSION_MAX).1.any(|change| change.row_count == 0);
         if (cursor.is_active_guard() && has_denial())
@@ -40,7 +39,7 @@ impl Compactions {
         let changes = std::iter::once(&answer.change).chain(deltas.map(|delta| &delta.change));
         let merge = || {
             metrics.merges.inc();
-            merge_changes(changes.clone(), &query.column_names)
+            merge_changes(changes.clone())
         };
         let body = match (answer.kind, &self.whole_result) {
             (FetchKind::Resumed, _) => self.differences.get_or_merge(changes.clone(), merge),

@@ -128,7 +128,7 @@ impl Cursor {
             CursorRole::Guard => answer.change.row_count > 0,
             CursorRole::Result => {
                 answer.kind == FetchKind::Resumed
-                    && answer.change.body.get_members().is_empty()
+                    && answer.change.body.is_empty()
                     && self.start.resume.is_some_and(|(handle, _)| handle == answer.change.handle)
             }
         }
@@ -187,7 +187,7 @@ impl Cursor {
                 };
                 let upper = view.get_frontier(links).map_or(*version, |frontier| frontier.max(*version));
                 let reset = answer.as_ref().filter(|answer| matches!(self.get_kind(answer), FetchKind::Reset(_)));
-                let reset_bytes = reset.map_or(0, |answer| answer.change.body.get_members().len());
+                let reset_bytes = reset.map_or(0, |answer| answer.change.body.get_expanded_bytes());
                 CursorStatus::Readable { lower: *version, upper, next_change, reset_bytes }
             }
         }

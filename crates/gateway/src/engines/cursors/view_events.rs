@@ -33,7 +33,7 @@ impl ViewReaders<'_> {
         let is_at_resume_version = fetch.request.resume.is_some_and(|(_, resume_version)| version <= resume_version);
         let forced_reset = match kind {
             FetchKind::Reset(reason) if is_at_resume_version && reason != ResetReason::UnknownHistory => Some(reason),
-            FetchKind::Resumed if is_at_resume_version && !change.body.get_members().is_empty() => {
+            FetchKind::Resumed if is_at_resume_version && !change.body.is_empty() => {
                 tracing::error!(%version, "an engine changed a result without a higher version");
                 context.metrics.frontier_violations.inc();
                 Some(ResetReason::FrontierViolation)

@@ -8,7 +8,7 @@ use livejoin_protocol::client::{ResumeToken, ServerMessage, StaleCause, Subscrip
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
 
-use super::log::{Log, Row};
+use super::log::{Log, Row, shorten_keys};
 
 #[derive(Default)]
 pub struct Subscription {
@@ -128,6 +128,7 @@ impl Client {
     }
 
     pub fn handle_message(&mut self, log: &Log, text: String) {
+        let text = shorten_keys(&text);
         let has_active = self.subscriptions.values().any(|subscription| subscription.is_active);
         match serde_json::from_str(&text).unwrap() {
             ServerMessage::Update { version, results } => {

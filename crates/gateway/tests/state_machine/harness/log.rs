@@ -1,12 +1,14 @@
 //! A model of the log: the result of every view at every record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use livejoin_data::{Routing, Schema};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use livejoin_data::{Datum, Routing, Schema};
 use livejoin_progress::{TimelineHistory, Version};
-use livejoin_protocol::change::{ChangeWriter, ColumnNames};
+use livejoin_protocol::change::{ChangeWriter, RowKey};
 use livejoin_protocol::view::{Handle, ResultChange};
 use livejoin_sql::{Application, ApplicationSource, JsonObject, Query};
 use serde_json::json;
@@ -170,36 +172,41 @@ impl Log {
 
     /// Marks every row as moved whose old index is below that of an earlier row.
     pub fn encode_change(&self, query: &Query, list_id: i64, old_rows: &[Row], new_rows: &[Row]) -> ResultChange {
-        let column_names = ColumnNames::new(query.columns.iter().map(|column| &*column.name));
-        let append_json = |output: &mut Vec<u8>, value| serde_json::to_writer(output, &value).unwrap();
         let mut writer = ChangeWriter::default();
-        let mut unmoved_indexes = BTreeSet::new();
-        for (new_index, (key, values)) in new_rows.iter().enumerate() {
-            let old_index = old_rows.iter().position(|(old_key, _)| old_key == key);
-            let key = format!("k{key}").into_bytes();
-            match old_index.map(|index| old_rows[index].1) {
-                None => writer.append_insert(&key, values.iter().copied(), append_json),
-                Some(old_values) if old_values == *values => {}
-                Some(old_values) => {
-                    let changed = (0..2).filter(|&column| old_values[column] != values[column]);
-                    let columns = changed.map(|column| (column, values[column]));
-                    writer.append_update(&key, columns, &column_names, append_json);
-                }
-            }
-            match old_index.filter(|index| Some(index) > unmoved_indexes.last()) {
-                Some(index) => drop(unmoved_indexes.insert(index)),
-                None if query.is_ordered() => writer.append_index(&key, new_index as u32),
-                None => {}
+        let mut last_unmoved_index = None;
+        for ((key, values), new_index) in new_rows.iter().zip(0..) {
+            let Some(old_index) = old_rows.iter().position(|(old_key, _)| old_key == key) else {
+                writer.append_insert(&encode_key(*key), new_index, 2, values.map(Datum::Integer).into_iter());
+                continue;
+            };
+            let changed = (0..2).filter(|&column| old_rows[old_index].1[column] != values[column]);
+            let columns = changed.map(|column| (column, Datum::Integer(values[column])));
+            writer.append_update(&encode_key(*key), old_index as u32, columns);
+            if Some(old_index) > last_unmoved_index {
+                last_unmoved_index = Some(old_index);
+            } else {
+                writer.append_move(&encode_key(*key), old_index as u32, new_index);
             }
         }
-        let is_removed = |index: &usize| query.is_ordered() && !unmoved_indexes.contains(index);
-        let removed_indexes: Vec<u32> = (0..old_rows.len()).filter(is_removed).map(|index| index as u32).collect();
-        let deleted_rows = old_rows.iter().filter(|(key, _)| new_rows.iter().all(|(new_key, _)| new_key != key));
-        deleted_rows.for_each(|(key, _)| writer.append_delete(format!("k{key}").as_bytes()));
+        let deleted_rows = old_rows.iter().zip(0..).filter(|(old, _)| new_rows.iter().all(|new| new.0 != old.0));
+        deleted_rows.for_each(|((key, _), old_index)| writer.append_delete(&encode_key(*key), old_index));
         ResultChange {
             handle: self.compute_handle(query, list_id, new_rows),
             row_count: new_rows.len() as u32,
-            body: writer.finish_body(&removed_indexes),
+            body: writer.finish_body(),
         }
     }
+}
+
+/// Returns the key whose text is `k` and `number`, after the underscores that `shorten_keys` removes.
+fn encode_key(number: u32) -> RowKey {
+    URL_SAFE_NO_PAD.decode(format!("{:_>16}", format!("k{number}"))).unwrap().try_into().unwrap()
+}
+
+pub fn shorten_keys(message: &str) -> String {
+    let shorten_key = |text: &'_ str| match text.trim_start_matches('_') {
+        key if text.len() == 16 && key.starts_with('k') => key.to_owned(),
+        _ => text.to_owned(),
+    };
+    message.split('"').map(shorten_key).collect::<Vec<_>>().join("\"")
 }

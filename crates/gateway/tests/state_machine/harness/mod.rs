@@ -12,7 +12,7 @@ use jsonwebtoken::{EncodingKey, Header};
 use livejoin_cluster::{Environment, LinkId, Member, MemberState, Node, Placement};
 use livejoin_gateway::{
     Authenticator, ClientError, ClientTransport, ConnectionId, Gateway, GatewayConfig, GatewayMetrics, MessageBuffer,
-    Termination, TextPart, Writability,
+    MessagePart, Termination, Writability,
 };
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{UpstreamState, WriterStatus};
@@ -101,7 +101,7 @@ impl ClientTransport for Transport {
         }
         for message in messages.iter() {
             message.visit_parts(|part| {
-                if let TextPart::Shared(bytes) = part {
+                if let MessagePart::Shared(bytes) = part {
                     self.unwritten_parts.push((connection, bytes.clone()));
                 }
             });
@@ -380,7 +380,14 @@ impl Cluster {
         let suspension = self.clients[index].accepts_suspension;
         self.send_message(
             index,
-            ClientMessage::Hello { token, reset_differences, suspension, outcome_unknown: true, move_count: None },
+            ClientMessage::Hello {
+                token,
+                reset_differences,
+                suspension,
+                outcome_unknown: true,
+                move_count: None,
+                compact: false,
+            },
         );
         let subscriptions = self.clients[index].subscriptions.iter();
         let subscriptions = subscriptions.map(|(&id, subscription)| subscription.create_request(id)).collect();
