@@ -1,10 +1,15 @@
 use livejoin_progress::Version;
+use livejoin_protocol::change::DecodeError;
 
 /// A message from a gateway that violates the client protocol.
 #[derive(Debug, thiserror::Error)]
 pub enum ProtocolError {
     #[error("malformed message: {0}")]
     Malformed(#[from] serde_json::Error),
+    #[error("malformed message: {0}")]
+    MalformedBinary(#[from] DecodeError),
+    #[error("text is not UTF-8: {0}")]
+    InvalidUtf8(#[from] std::str::Utf8Error),
     #[error("member `{0}` is missing")]
     MissingMember(&'static str),
     #[error("`update` at {version} follows {previous} on the same connection")]

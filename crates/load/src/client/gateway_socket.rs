@@ -23,6 +23,7 @@ const DOUBLING_COUNT_MAX: u32 = 2;
 pub(crate) struct TabOptions {
     pub reset_differences: bool,
     pub is_hidden: bool,
+    pub is_compact: bool,
     /// Present if the tab follows routes.
     pub move_count: Option<u32>,
     /// Lets a load balancer choose that gateway.
@@ -47,15 +48,19 @@ impl GatewaySocket {
         round_count: u32,
         tls: Option<&TlsConnector>,
     ) -> anyhow::Result<Self> {
-        let TabOptions { reset_differences, is_hidden, move_count, gateway_name } = options;
+        let TabOptions { reset_differences, is_hidden, is_compact, move_count, gateway_name } = options;
         let query = gateway_name.map(|name| format!("?gateway={name}")).unwrap_or_default();
         let path = format!("/v1/live{query}");
         let factor = 1 << round_count.min(DOUBLING_COUNT_MAX);
         let mut socket = timeout(HANDSHAKE_TIMEOUT * factor, Socket::connect(url, &path, None, tls)).await??;
-        socket.queue_text(
-            &json!({"type": "hello", "token": token, "reset_differences": reset_differences, "move_count": move_count})
-                .to_string(),
-        );
+        let hello = json!({
+            "type": "hello",
+            "token": token,
+            "reset_differences": reset_differences,
+            "move_count": move_count,
+            "compact": is_compact,
+        });
+        socket.queue_text(&hello.to_string());
         let interval = if is_hidden { HIDDEN_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
         socket.queue_text(&json!({"type": "heartbeat", "interval_ms": interval.as_millis()}).to_string());
         let silence_max = if is_hidden { HIDDEN_SILENCE_MAX } else { SILENCE_MAX };
@@ -72,10 +77,10 @@ impl GatewaySocket {
     }
 
     /// Writes the queued messages and reads once, as `Socket::receive_messages` does. Cancellation-safe.
-    pub async fn exchange_messages(&mut self, handle_text: impl FnMut(&str, std::time::Instant)) -> io::Result<()> {
+    pub async fn exchange_messages(&mut self, handle_payload: impl FnMut(&[u8], std::time::Instant)) -> io::Result<()> {
         let exchange = async {
             self.socket.flush_output().await?;
-            self.socket.receive_messages(handle_text).await
+            self.socket.receive_messages(handle_payload).await
         };
         match timeout_at(self.deadline, exchange).await {
             Ok(outcome) => {

@@ -9,8 +9,10 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::compact::CompactChange;
+
 /// The union of all message types. Unknown members are ignored, as the protocol requires.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct ServerMessage<'a> {
     #[serde(rename = "type", borrow)]
     pub kind: Text<'a>,
@@ -24,7 +26,7 @@ pub struct ServerMessage<'a> {
 }
 
 /// One entry of `results`.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct ResultChange<'a> {
     pub id: u32,
     #[serde(borrow)]
@@ -45,11 +47,18 @@ pub struct ResultChange<'a> {
     pub delete: Vec<Text<'a>>,
     #[serde(default, borrow)]
     pub index: Members<'a, usize>,
+    /// Present in a binary message.
+    #[serde(skip)]
+    pub compact: Option<CompactChange<'a>>,
 }
 
 impl ResultChange<'_> {
     pub fn has_row_changes(&self) -> bool {
-        !(self.insert.0.is_empty() && self.update.0.is_empty() && self.delete.is_empty() && self.index.0.is_empty())
+        self.compact.as_ref().is_some_and(|compact| !compact.operations.is_empty())
+            || !(self.insert.0.is_empty()
+                && self.update.0.is_empty()
+                && self.delete.is_empty()
+                && self.index.0.is_empty())
     }
 }
 
@@ -67,7 +76,7 @@ pub enum ResetReason {
 }
 
 /// A JSON string that is copied only if it contains an escape sequence.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// The members of a JSON object in document order, duplicates included.

@@ -1,5 +1,6 @@
 //! A client of the gateway protocol that applies results strictly and resumes after a disconnect.
 
+mod compact;
 mod error;
 mod gateway_order;
 mod gateway_socket;
@@ -70,7 +71,7 @@ pub struct LiveClient<C = Value> {
     state: ClientState<C>,
     socket: Option<GatewaySocket>,
     /// The unapplied messages of the latest read.
-    received_messages: VecDeque<String>,
+    received_messages: VecDeque<Vec<u8>>,
     has_connected: bool,
     attempt_count: usize,
     consecutive_failure_count: u32,
@@ -129,9 +130,9 @@ impl<C: Cell> LiveClient<C> {
     pub async fn receive_change(&mut self) -> anyhow::Result<ClientEvent> {
         let staleness = self.find_staleness();
         while self.find_staleness() == staleness {
-            if let Some(text) = self.received_messages.pop_front() {
+            if let Some(payload) = self.received_messages.pop_front() {
                 self.consecutive_failure_count = 0;
-                let event = self.state.handle_message(&text).context("the gateway violated the protocol")?;
+                let event = self.state.handle_message(&payload).context("the gateway violated the protocol")?;
                 if let ClientEvent::Error { id: Some(id), .. } = event {
                     self.state.remove_subscription(id);
                 }
@@ -159,7 +160,13 @@ impl<C: Cell> LiveClient<C> {
         let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];
         self.attempt_count += 1;
         self.consecutive_failure_count += 1;
-        let options = TabOptions { reset_differences: true, is_hidden: false, move_count: None, gateway_name: None };
+        let options = TabOptions {
+            reset_differences: true,
+            is_hidden: false,
+            is_compact: true,
+            move_count: None,
+            gateway_name: None,
+        };
         match GatewaySocket::connect(url, &self.token, options, round_count, self.tls.as_ref()).await {
             Ok(socket) => {
                 self.socket = Some(socket);
@@ -176,6 +183,6 @@ impl<C: Cell> LiveClient<C> {
     async fn exchange_messages(&mut self) -> std::io::Result<()> {
         let Some(socket) = &mut self.socket else { return Ok(()) };
         self.state.take_requests(|text| socket.queue_text(text));
-        socket.exchange_messages(|text, _| self.received_messages.push_back(text.to_owned())).await
+        socket.exchange_messages(|payload, _| self.received_messages.push_back(payload.to_owned())).await
     }
 }

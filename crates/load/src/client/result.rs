@@ -7,6 +7,9 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bumpalo::Bump;
+use livejoin_data::escape_reserved_keys;
+use livejoin_protocol::change::{Operation, OperationReader, Value, encode_row_key};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,18 +19,18 @@ use super::message::{ResultChange, Text};
 
 /// The stored form of one column value.
 pub trait Cell: Sized {
-    fn parse_cell(json: &RawValue) -> Result<Self, serde_json::Error>;
+    fn parse_cell(json: &str) -> Result<Self, serde_json::Error>;
 }
 
 impl Cell for serde_json::Value {
-    fn parse_cell(json: &RawValue) -> Result<Self, serde_json::Error> {
-        serde_json::from_str(json.get())
+    fn parse_cell(json: &str) -> Result<Self, serde_json::Error> {
+        serde_json::from_str(json)
     }
 }
 
 impl Cell for Box<RawValue> {
-    fn parse_cell(json: &RawValue) -> Result<Self, serde_json::Error> {
-        Ok(json.to_owned())
+    fn parse_cell(json: &str) -> Result<Self, serde_json::Error> {
+        RawValue::from_string(json.to_owned())
     }
 }
 
@@ -89,6 +92,12 @@ impl<C: Cell> ResultSet<C> {
             self.key_hashes.clear();
             self.cells.clear();
         }
+        if let Some(compact) = &change.compact {
+            if let Some(description) = compact.description.as_ref().filter(|_| self.key_hashes.is_empty()) {
+                (self.columns, self.is_ordered) = (description.columns.clone(), description.is_ordered);
+            }
+            return self.apply_operations(compact.operations);
+        }
         if let Some(json) = change.columns.filter(|_| self.key_hashes.is_empty()) {
             self.columns = intern_columns(json)?;
         }
@@ -107,6 +116,60 @@ impl<C: Cell> ResultSet<C> {
         self.insert_rows(indexed_rows)
     }
 
+    fn apply_operations(&mut self, operations: &[u8]) -> Result<(), ProtocolError> {
+        let (arena, json) = (Bump::new(), &mut Vec::new());
+        let mut reader = OperationReader::new(operations, &arena);
+        // Each removed index has the row's new index, if it moves.
+        let (mut indexed_rows, mut removals) = (Vec::new(), Vec::new());
+        while let Some(operation) = reader.read_operation()? {
+            match operation {
+                Operation::Insert { key, new_index, values } => {
+                    let key = encode_row_key(key);
+                    let key_hash = xxh3_64(&key);
+                    if self.key_hashes.contains(&key_hash) {
+                        return Err(ProtocolError::KeyAlreadyHeld(String::from_utf8_lossy(&key).into()));
+                    }
+                    self.check_value_count(values.len())?;
+                    let cells = values.iter().map(|&value| parse_value(value, json)).collect::<Result<_, _>>()?;
+                    indexed_rows.push(IndexedRow { index: new_index as usize, key_hash, cells });
+                }
+                Operation::Update { old_index, column_indexes, values } => {
+                    let row_offset = self.check_index(old_index, self.key_hashes.len())? * self.columns.len();
+                    let row = &mut self.cells[row_offset..][..self.columns.len()];
+                    for (&index, &value) in column_indexes.iter().zip(values) {
+                        let cell = row.get_mut(index).ok_or_else(|| ProtocolError::UnknownColumn(index.to_string()))?;
+                        *cell = parse_value(value, json)?;
+                    }
+                }
+                Operation::Delete { old_index } => removals.push((old_index, None)),
+                Operation::Move { old_index, new_index } => removals.push((old_index, Some(new_index as usize))),
+            }
+        }
+        removals.sort_unstable();
+        let mut end_index = self.key_hashes.len();
+        for (old_index, new_index) in removals.into_iter().rev() {
+            end_index = self.check_index(old_index, end_index)?;
+            let key_hash = self.key_hashes[end_index];
+            let cells = self.remove_row_at(end_index);
+            indexed_rows.extend(new_index.map(|index| IndexedRow { index, key_hash, cells: cells.collect() }));
+        }
+        self.insert_rows(indexed_rows)
+    }
+
+    fn check_index(&self, index: u32, end_index: usize) -> Result<usize, ProtocolError> {
+        let (index, row_count) = (index as usize, self.key_hashes.len());
+        if index < end_index { Ok(index) } else { Err(ProtocolError::InvalidIndex { index, row_count }) }
+    }
+
+    fn check_value_count(&self, value_count: usize) -> Result<(), ProtocolError> {
+        let column_count = self.columns.len();
+        if value_count == column_count {
+            Ok(())
+        } else {
+            Err(ProtocolError::WrongValueCount { value_count, column_count })
+        }
+    }
+
     fn find_row(&self, key: &Text<'_>) -> Result<usize, ProtocolError> {
         let key_hash = hash_key(key);
         let index = self.key_hashes.iter().position(|held_hash| *held_hash == key_hash);
@@ -114,9 +177,12 @@ impl<C: Cell> ResultSet<C> {
     }
 
     fn remove_row(&mut self, key: &Text<'_>) -> Result<std::vec::Drain<'_, C>, ProtocolError> {
-        let (index, column_count) = (self.find_row(key)?, self.columns.len());
+        Ok(self.remove_row_at(self.find_row(key)?))
+    }
+
+    fn remove_row_at(&mut self, index: usize) -> std::vec::Drain<'_, C> {
         self.key_hashes.remove(index);
-        Ok(self.cells.drain(index * column_count..(index + 1) * column_count))
+        self.cells.drain(index * self.columns.len()..(index + 1) * self.columns.len())
     }
 
     fn update_row(&mut self, key: &Text<'_>, values: &[(Text<'_>, &RawValue)]) -> Result<(), ProtocolError> {
@@ -124,7 +190,7 @@ impl<C: Cell> ResultSet<C> {
         for (name, value) in values {
             let column_index = self.columns.iter().position(|column| column.name == name.0);
             let column_index = column_index.ok_or_else(|| ProtocolError::UnknownColumn(name.0.to_string()))?;
-            self.cells[row_offset + column_index] = C::parse_cell(value)?;
+            self.cells[row_offset + column_index] = C::parse_cell(value.get())?;
         }
         Ok(())
     }
@@ -158,12 +224,10 @@ impl<C: Cell> ResultSet<C> {
     }
 
     fn parse_row(&self, values: &[&RawValue]) -> Result<Vec<C>, ProtocolError> {
-        if values.len() != self.columns.len() {
-            return Err(ProtocolError::WrongValueCount { value_count: values.len(), column_count: self.columns.len() });
-        }
+        self.check_value_count(values.len())?;
         let mut cells = Vec::with_capacity(values.len());
         for value in values {
-            cells.push(C::parse_cell(value)?);
+            cells.push(C::parse_cell(value.get())?);
         }
         Ok(cells)
     }
@@ -186,6 +250,13 @@ impl<C: Cell> ResultSet<C> {
     }
 }
 
+fn parse_value<C: Cell>(value: Value<'_>, json: &mut Vec<u8>) -> Result<C, ProtocolError> {
+    json.clear();
+    value.append_json(json);
+    let json = str::from_utf8(json)?;
+    Ok(if let Value::Json(_) = value { C::parse_cell(&escape_reserved_keys(json)) } else { C::parse_cell(json) }?)
+}
+
 fn hash_key(key: &Text<'_>) -> u64 {
     xxh3_64(key.0.as_bytes())
 }
@@ -201,7 +272,7 @@ fn check_unique_keys(change: &ResultChange<'_>) -> Result<(), ProtocolError> {
 }
 
 /// Shares one column list among all subscriptions of a query. The cache has one entry per distinct list.
-fn intern_columns(json: &RawValue) -> Result<Arc<[Column]>, serde_json::Error> {
+pub(super) fn intern_columns(json: &RawValue) -> Result<Arc<[Column]>, serde_json::Error> {
     thread_local! {
         static COLUMN_LISTS: RefCell<HashMap<Box<str>, Arc<[Column]>>> = RefCell::default();
     }

@@ -108,8 +108,8 @@ impl Socket {
         Ok(())
     }
 
-    /// Reads once, and passes each complete text message to `handle_text` with its arrival time. Cancellation-safe.
-    pub async fn receive_messages(&mut self, mut handle_text: impl FnMut(&str, Instant)) -> io::Result<()> {
+    /// Reads once, and passes each complete message to `handle_payload` with its arrival time. Cancellation-safe.
+    pub async fn receive_messages(&mut self, mut handle_payload: impl FnMut(&[u8], Instant)) -> io::Result<()> {
         thread_local! {
             static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
         }
@@ -123,23 +123,25 @@ impl Socket {
                         (buffer.filled().len(), Instant::now())
                     }
                 };
-                Poll::Ready(self.handle_input(&buffer[..byte_count], &mut |text| handle_text(text, arrival_time)))
+                Poll::Ready(
+                    self.handle_input(&buffer[..byte_count], &mut |payload| handle_payload(payload, arrival_time)),
+                )
             })
         });
         tokio::task::coop::cooperative(read_once).await
     }
 
-    fn handle_input(&mut self, input: &[u8], handle_text: &mut impl FnMut(&str)) -> io::Result<()> {
+    fn handle_input(&mut self, input: &[u8], handle_payload: &mut impl FnMut(&[u8])) -> io::Result<()> {
         if input.is_empty() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         if self.incomplete_frame.is_empty() {
-            let consumed_bytes = self.handle_frames(input, handle_text)?;
+            let consumed_bytes = self.handle_frames(input, handle_payload)?;
             self.incomplete_frame = input[consumed_bytes..].to_vec();
         } else {
             let mut buffered_input = std::mem::take(&mut self.incomplete_frame);
             buffered_input.extend_from_slice(input);
-            self.incomplete_frame = match self.handle_frames(&buffered_input, handle_text)? {
+            self.incomplete_frame = match self.handle_frames(&buffered_input, handle_payload)? {
                 0 => buffered_input,
                 consumed_bytes => buffered_input[consumed_bytes..].to_vec(),
             };
@@ -148,7 +150,7 @@ impl Socket {
     }
 
     /// Handles the complete frames at the start of `input`, and returns their length.
-    fn handle_frames(&mut self, input: &[u8], handle_text: &mut impl FnMut(&str)) -> io::Result<usize> {
+    fn handle_frames(&mut self, input: &[u8], handle_payload: &mut impl FnMut(&[u8])) -> io::Result<usize> {
         let mut remaining_input = input;
         loop {
             let mut cursor = Cursor::new(remaining_input);
@@ -158,7 +160,7 @@ impl Socket {
             }
             let body = &remaining_input[cursor.position() as usize..];
             let Some((payload, rest)) = body.split_at_checked(length as usize) else { break };
-            self.handle_frame(&header, payload, handle_text)?;
+            self.handle_frame(&header, payload, handle_payload)?;
             remaining_input = rest;
         }
         Ok(input.len() - remaining_input.len())
@@ -168,16 +170,14 @@ impl Socket {
         &mut self,
         header: &FrameHeader,
         payload: &[u8],
-        handle_text: &mut impl FnMut(&str),
+        handle_payload: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
-        let mut handle_payload =
-            |payload: &[u8]| str::from_utf8(payload).map(&mut *handle_text).map_err(io::Error::other);
         match header.opcode {
-            OpCode::Data(Data::Text) if header.is_final => handle_payload(payload)?,
-            OpCode::Data(Data::Text | Data::Continue) => {
+            OpCode::Data(Data::Text | Data::Binary) if header.is_final => handle_payload(payload),
+            OpCode::Data(Data::Text | Data::Binary | Data::Continue) => {
                 self.incomplete_message.extend_from_slice(payload);
                 if header.is_final {
-                    handle_payload(&std::mem::take(&mut self.incomplete_message))?;
+                    handle_payload(&std::mem::take(&mut self.incomplete_message));
                 }
             }
             OpCode::Control(Control::Ping) => self.queue_frame(OpCode::Control(Control::Pong), payload),

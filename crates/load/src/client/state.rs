@@ -4,10 +4,13 @@ use std::borrow::Cow;
 
 use livejoin_data::{escape_reserved_keys, unescape_reserved_keys};
 use livejoin_progress::Version;
+use livejoin_protocol::compact::is_binary_message;
+use livejoin_protocol::view::Handle;
 use serde::Serialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
+use super::compact::CompactDecoder;
 use super::error::ProtocolError;
 use super::gateway_order::Route;
 use super::message::{ResetReason, ResultChange, ServerMessage};
@@ -95,6 +98,7 @@ pub struct ClientState<C, T = ()> {
     unsent_unsubscribe_ids: Vec<u32>,
     /// What the gateway has reported on this connection.
     staleness: Option<Staleness>,
+    decoder: CompactDecoder,
     /// The newest `route` message, until the owner of the socket takes it.
     pub(crate) route: Option<Route>,
 }
@@ -107,6 +111,7 @@ impl<C, T> Default for ClientState<C, T> {
             connection_version: None,
             unsent_unsubscribe_ids: Vec::new(),
             staleness: None,
+            decoder: CompactDecoder::default(),
             route: None,
         }
     }
@@ -157,6 +162,7 @@ impl<C: Cell, T> ClientState<C, T> {
     pub fn handle_disconnect(&mut self) {
         self.connection_version = None;
         self.staleness = None;
+        self.decoder = CompactDecoder::default();
         self.unsent_unsubscribe_ids.clear();
         self.subscriptions.iter_mut().for_each(|subscription| subscription.phase = Phase::Unsent);
     }
@@ -181,9 +187,14 @@ impl<C: Cell, T> ClientState<C, T> {
     }
 
     /// Applies one message. After an error the results are unspecified, and the subscriptions must be replaced.
-    pub fn handle_message(&mut self, text: &str) -> Result<ClientEvent, ProtocolError> {
-        let text = escape_reserved_keys(text);
-        let message: ServerMessage<'_> = serde_json::from_str(&text)?;
+    pub fn handle_message(&mut self, payload: &[u8]) -> Result<ClientEvent, ProtocolError> {
+        let text;
+        let message: ServerMessage<'_> = if is_binary_message(payload) {
+            self.decoder.decode_message(payload)?
+        } else {
+            text = escape_reserved_keys(str::from_utf8(payload)?);
+            serde_json::from_str(&text)?
+        };
         let is_update = match &*message.kind.0 {
             "update" => true,
             "subscribed" => false,
@@ -192,7 +203,7 @@ impl<C: Cell, T> ClientState<C, T> {
                 return Ok(ClientEvent::Error { id: message.id, code, message: message.message.unwrap_or_default() });
             }
             "route" => {
-                self.route = Some(serde_json::from_str(&text)?);
+                self.route = Some(serde_json::from_slice(payload)?);
                 return Ok(ClientEvent::Ignored);
             }
             "stale" | "current" => {
@@ -253,8 +264,11 @@ impl<C: Cell, T> Subscription<C, T> {
         if usize::from(change.resumed) + usize::from(change.reset.is_some()) != usize::from(self.version.is_some()) {
             return Err(ProtocolError::InvalidResumeFlags);
         }
+        let has_description = change.compact.as_ref().is_some_and(|compact| compact.description.is_some());
         let outcome = match self.version {
-            None if change.columns.is_none() => return Err(ProtocolError::MissingMember("columns")),
+            None if change.columns.is_none() && !has_description => {
+                return Err(ProtocolError::MissingMember("columns"));
+            }
             None => Outcome::FirstResult,
             Some(resume_version) => {
                 let is_empty = change.resumed && !change.has_row_changes();
@@ -274,6 +288,10 @@ impl<C: Cell, T> Subscription<C, T> {
         self.outcome = change.reset.map_or(outcome, Outcome::Reset);
         if let Some(handle) = &change.handle {
             (*handle.0).clone_into(&mut self.handle);
+        }
+        if let Some(checksum) = change.compact.as_ref().and_then(|compact| compact.checksum) {
+            let previous = Handle::decode_text(&self.handle).ok_or(ProtocolError::MissingMember("handle"))?;
+            str::from_utf8(&Handle { checksum, ..previous }.encode_text())?.clone_into(&mut self.handle);
         }
         self.result.apply_change(change)
     }

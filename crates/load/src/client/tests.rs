@@ -22,7 +22,7 @@ fn apply_message(
     result: Value,
 ) -> Result<(), ProtocolError> {
     let message = json!({"type": kind, "version": [1, position], "results": [result]});
-    client.handle_message(&message.to_string()).map(drop)
+    client.handle_message(message.to_string().as_bytes()).map(drop)
 }
 
 #[test]

@@ -3,7 +3,6 @@
 //! A wrong value escapes detection with probability 2^-32.
 
 use bytemuck::TransparentWrapper;
-use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::client::{Cell, ResultSet};
@@ -26,8 +25,7 @@ impl ValueHash {
 }
 
 impl Cell for ValueHash {
-    fn parse_cell(json: &RawValue) -> Result<Self, serde_json::Error> {
-        let json = json.get();
+    fn parse_cell(json: &str) -> Result<Self, serde_json::Error> {
         Ok(match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             Some(text) if !text.contains('\\') => Self::from_text(text),
             Some(_) => Self::from_text(&serde_json::from_str::<String>(json)?),

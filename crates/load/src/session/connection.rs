@@ -99,8 +99,13 @@ impl SessionHandle {
         let is_hidden = count_visible_tabs(tab_index + 1) == count_visible_tabs(tab_index);
         let Attempt { gateway_name, round_count, move_count, .. } = attempt;
         let move_count = self.get_antagonist().is_none().then_some(move_count);
-        let options =
-            TabOptions { move_count, gateway_name, reset_differences: self.requests_reset_differences, is_hidden };
+        let options = TabOptions {
+            move_count,
+            gateway_name,
+            reset_differences: self.requests_reset_differences,
+            is_hidden,
+            is_compact: self.is_compact,
+        };
         GatewaySocket::connect(gateway_url, &token, options, round_count, None).await
     }
 
@@ -132,7 +137,9 @@ impl SessionHandle {
                     Box::pin(tokio::time::sleep_until(self.clock.get_instant(stall_end_us))).await;
                 }
                 socket
-                    .exchange_messages(|text, arrival_time| self.handle_tab_message(tab_index, text, arrival_time))
+                    .exchange_messages(|payload, arrival_time| {
+                        self.handle_tab_message(tab_index, payload, arrival_time)
+                    })
                     .await
             };
             let handshake_outcome = tokio::select! {
@@ -194,9 +201,9 @@ impl SessionHandle {
         tab.pending_disconnect
     }
 
-    fn handle_tab_message(&self, tab_index: usize, text: &str, arrival_time: Instant) {
+    fn handle_tab_message(&self, tab_index: usize, payload: &[u8], arrival_time: Instant) {
         let Session { checker, viewers, .. } = &mut *self.borrow_session();
         let (arrival_time_us, time_us) = (self.clock.convert_instant(arrival_time), self.clock.get_time_us());
-        viewers.tabs[tab_index].handle_message(text, checker, &mut viewers.random, arrival_time_us, time_us);
+        viewers.tabs[tab_index].handle_message(payload, checker, &mut viewers.random, arrival_time_us, time_us);
     }
 }

@@ -82,6 +82,7 @@ pub struct SessionHandle {
     writer_wakeup: Rc<Notify>,
     clock: Clock,
     requests_reset_differences: bool,
+    is_compact: bool,
     visible_share: f64,
     tenant: Option<Tenant>,
 }
@@ -106,6 +107,7 @@ impl SessionHandle {
             writer_wakeup: Rc::default(),
             clock: Clock(Instant::now()),
             requests_reset_differences: !options.whole_resets,
+            is_compact: !options.json_protocol,
             visible_share: options.visible_share,
             tenant: shard.tenant,
         })

@@ -167,7 +167,7 @@ impl Tab {
     /// Applies one message from the gateway. After a failure the tab starts over with new subscriptions.
     pub fn handle_message(
         &mut self,
-        text: &str,
+        payload: &[u8],
         checker: &mut Checker,
         random: &mut SmallRng,
         arrival_time_us: u64,
@@ -176,14 +176,14 @@ impl Tab {
         let recorder = &mut checker.recorder;
         if recorder.schedule.is_measured(time_us) {
             recorder.statistics.workload.message_count += 1;
-            recorder.statistics.workload.message_bytes += text.len() as u64;
+            recorder.statistics.workload.message_bytes += payload.len() as u64;
         } else if checker.model.get_sequence() == 0 && self.client.get_current_version().is_none() {
-            recorder.statistics.workload.initial_result_bytes += text.len() as u64;
+            recorder.statistics.workload.initial_result_bytes += payload.len() as u64;
         }
         if self.pending_disconnect.is_some() {
             return;
         }
-        match self.client.handle_message(text) {
+        match self.client.handle_message(payload) {
             Ok(ClientEvent::Advanced(version)) => {
                 return self.report_results(version, checker, arrival_time_us, time_us);
             }
@@ -200,11 +200,13 @@ impl Tab {
             }
             Ok(ClientEvent::Error { .. }) => {
                 recorder.statistics.checks.subscription_error_count += 1;
-                recorder.record_error(|| format!("unexpected message {text:.500}"));
+                recorder.record_error(|| format!("unexpected message {:.500}", String::from_utf8_lossy(payload)));
             }
             Err(error) => {
                 recorder.statistics.checks.wrong_result_count += 1;
-                recorder.record_error(|| format!("protocol violation: {error}, in {text:.500}"));
+                recorder.record_error(|| {
+                    format!("protocol violation: {error}, in {:.500}", String::from_utf8_lossy(payload))
+                });
             }
         }
         if self.is_antagonist {

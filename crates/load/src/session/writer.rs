@@ -146,14 +146,14 @@ impl SessionHandle {
             let flush_result = tokio::time::timeout(ack_timeout, socket.flush_output()).await;
             flush_result.map_err(convert_interruption)?.map_err(convert_interruption)?;
             let (previous_count, mut result) = (in_flight_count, Ok(()));
-            let handle_text = |text: &str, arrival_time| {
+            let handle_payload = |payload: &[u8], arrival_time| {
                 if result.is_ok() {
-                    result = self.handle_results(text, arrival_time, &mut in_flight_count);
+                    result = self.handle_results(payload, arrival_time, &mut in_flight_count);
                 }
             };
             let receive_result = tokio::select! {
                 biased;
-                receive_result = socket.receive_messages(handle_text) => receive_result,
+                receive_result = socket.receive_messages(handle_payload) => receive_result,
                 () = self.writer_wakeup.notified() => Ok(()),
                 _ = timeout_checks.tick() => Ok(()),
             };
@@ -182,13 +182,13 @@ impl SessionHandle {
 
     fn handle_results(
         &self,
-        text: &str,
+        payload: &[u8],
         arrival_time: Instant,
         in_flight_count: &mut usize,
     ) -> Result<(), StreamError> {
         let (arrival_time_us, time_us) = (self.clock.convert_instant(arrival_time), self.clock.get_time_us());
         let Session { checker, commits, .. } = &mut *self.borrow_session();
-        for result in serde_json::from_str::<ResultMessage<'_>>(text).map_err(convert_interruption)?.results {
+        for result in serde_json::from_slice::<ResultMessage<'_>>(payload).map_err(convert_interruption)?.results {
             *in_flight_count = in_flight_count
                 .checked_sub(1)
                 .ok_or_else(|| convert_interruption(anyhow!("the result {result} answers no transaction")))?;

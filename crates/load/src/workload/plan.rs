@@ -73,6 +73,9 @@ pub struct WorkloadOptions {
     /// Do not request resets as differences, so that a rewind sends whole results
     #[arg(long)]
     pub whole_resets: bool,
+    /// Receive results as JSON instead of binary messages
+    #[arg(long)]
+    pub json_protocol: bool,
     /// Move this share of all commits to the team with the most projects
     #[arg(long, default_value = "0", value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
     pub hot_team_share: f64,
@@ -104,6 +107,7 @@ impl WorkloadOptions {
             no_commits: false,
             visible_share: 1.0,
             whole_resets: false,
+            json_protocol: false,
             hot_team_share: 0.0,
             hot_view_tabs: 0,
             schema: Schema::Boards,
