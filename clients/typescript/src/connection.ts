@@ -4,6 +4,7 @@
  * When its gateway asks for a move, the socket keeps delivering until another one is open, and stays open until `finishMove`.
  */
 
+import { CompactDecoder } from "./compact.js";
 import { LiveError, wrapError } from "./error.js";
 import { GatewayOrder, type Target, formatSocketUrl } from "./gateway-order.js";
 import { HandshakeLimiter } from "./handshake-limiter.js";
@@ -23,6 +24,7 @@ const TOKEN_RETRY_INTERVAL_MS = 5_000;
 
 /** The part of the standard `WebSocket` that the client uses. The `ws` package has it too. */
 interface Socket {
+  binaryType?: string;
   send(data: string): void;
   close(): void;
   addEventListener(type: "open" | "error", listener: () => void): void;
@@ -87,6 +89,8 @@ export class Connection {
   /** The origin of a move, which keeps the views open until they have resumed. */
   #previousSocket: Socket | undefined;
   #moveCount = 0;
+  /** JSON does not give the order of an unordered result, on which the indexes of a later compact resume would rely. */
+  #hasJsonResults = false;
   #failureCount = 0;
   #lastCheckTime = Date.now();
   #wasCheckLate = false;
@@ -178,6 +182,7 @@ export class Connection {
     // One message has all results of a version, which can exceed the 100 MiB that the `ws` package accepts by default.
     const socketOptions = socketClass === globalThis.WebSocket ? undefined : { maxPayload: 0 };
     const socket = new socketClass(formatSocketUrl(attempt.target), [], socketOptions);
+    socket.binaryType = "arraybuffer";
     attempt.socket = socket;
     const liveness = new Liveness(this.#getHeartbeatIntervalMs(), this.#getRoundCount());
     attempt.liveness = liveness;
@@ -193,12 +198,16 @@ export class Connection {
         reset_differences: true,
         suspension: this.#options.suspension,
         outcome_unknown: true,
+        compact: !this.#hasJsonResults,
         move_count: this.#moveCount,
       });
       this.#updateHeartbeats(attempt);
       this.#handlers.handleOpen();
     });
-    socket.addEventListener("message", ({ data }) => this.#receiveMessage(attempt, String(data)));
+    const decoder = new CompactDecoder();
+    socket.addEventListener("message", ({ data }) => {
+      this.#receiveMessage(attempt, typeof data === "string" ? data : new Uint8Array(data as ArrayBuffer), decoder);
+    });
     const handleEnd = (cause: string) => {
       this.#failAttempt(attempt, new LiveError("disconnected", `the connection to ${url.origin} ${cause}`));
     };
@@ -206,16 +215,18 @@ export class Connection {
     socket.addEventListener("close", ({ code }) => handleEnd(`closed with code ${code}`));
   }
 
-  #receiveMessage(attempt: Attempt, text: string): void {
+  #receiveMessage(attempt: Attempt, payload: string | Uint8Array, decoder: CompactDecoder): void {
     if (attempt !== this.#attempt) return;
     this.runHandler(() => {
-      const message = parseJson(text) as ServerMessage;
+      const isJson = typeof payload === "string";
+      const message = isJson ? (parseJson(payload) as ServerMessage) : decoder.decodeMessage(payload);
+      this.#hasJsonResults ||= isJson && message.type === "subscribed";
       if (message.type === "error" && message.id === undefined) {
         this.#failAttempt(attempt, new LiveError(message.code, message.message));
         return;
       }
       attempt.firstMessageTime ??= Date.now();
-      attempt.liveness?.handleResponse(text, message.type === "heartbeat" ? message.next_bytes : undefined);
+      attempt.liveness?.handleResponse(payload, message.type === "heartbeat" ? message.next_bytes : undefined);
       if (message.type === "refreshed") attempt.isRefreshPending = false;
       if (message.type === "route") this.#handleRoute(attempt, message);
       else if (message.type !== "heartbeat") this.#handlers.handleMessage(message);

@@ -38,10 +38,11 @@ export class Liveness {
   }
 
   /** Records the end of the handshake, or a message. `nextBytes` is the member of a heartbeat. */
-  handleResponse(text = "", nextBytes?: number): void {
+  handleResponse(payload: string | Uint8Array = "", nextBytes?: number): void {
     this.#lastMessageTime = Date.now();
     this.#request = undefined;
-    if (this.#announcedBytes > 0) this.#announcedBytes -= new TextEncoder().encode(text).length;
+    if (this.#announcedBytes > 0)
+      this.#announcedBytes -= (typeof payload === "string" ? new TextEncoder().encode(payload) : payload).length;
     this.#announcedBytes = Math.max(nextBytes ?? this.#announcedBytes, 0);
   }
 

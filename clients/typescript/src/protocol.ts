@@ -19,6 +19,18 @@ export interface ResultDelta {
   update?: Record<string, Record<string, Json>>;
   delete?: string[];
   index?: Record<string, number>;
+  /** Of a binary message: replaces the last bytes of the previous handle. */
+  checksum?: Uint8Array;
+  /** Of a binary message: replaces `insert`, `update`, `delete` and `index`. */
+  operations?: RowOperations;
+}
+
+/** An `oldIndex`, and each of `deletes`, is a row's index before all operations. A `newIndex` is its index after them. */
+export interface RowOperations {
+  inserts: { newIndex: number; key: string; values: Json[] }[];
+  updates: { oldIndex: number; columns: [columnIndex: number, value: Json][] }[];
+  deletes: number[];
+  moves: { oldIndex: number; newIndex: number }[];
 }
 
 export interface ResultsMessage {
@@ -85,6 +97,7 @@ export type ClientMessage =
       suspension: boolean;
       move_count: number;
       outcome_unknown: boolean;
+      compact: boolean;
     }
   | { type: "heartbeat"; interval_ms: number }
   | { type: "describe"; previous?: LogVersion }

@@ -5,7 +5,7 @@
  * change keep their identity, also across a reset. A delta that contradicts the rows throws.
  */
 
-import type { Column, ResultDelta } from "./protocol.js";
+import type { Column, ResultDelta, RowOperations } from "./protocol.js";
 import type { Json, UntypedRow } from "./types.js";
 
 /** Up to this many keys are found with `indexOf`, which is much faster per row than a lookup in a `Set`. */
@@ -36,7 +36,7 @@ export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): R
     const previousRow =
       previousRows.get(next.keys[index] as string) ??
       previous.rows[removedIndexes.get(JSON.stringify(row))?.pop() ?? -1];
-    return previousRow ? updateRow(previousRow, row) : row;
+    return previousRow ? updateRow(previousRow, Object.entries(row)) : row;
   });
   return { ...next, rows };
 }
@@ -58,33 +58,52 @@ export function groupIndexesByValue(
 
 /** Returns `previous` itself if `delta` changes nothing. */
 export function applyDelta(previous: RowSet, delta: ResultDelta): RowSet {
+  const { inserts, updates, deletes, moves } = delta.operations ?? resolveKeys(previous, delta);
+  let updatedRows: UntypedRow[] | undefined;
+  for (const { oldIndex, columns } of updates) {
+    const row = getElement(previous.rows, oldIndex);
+    const values = columns.map(([index, value]) => [getElement(previous.columns, index).name, value] as const);
+    const updatedRow = updateRow(row, values);
+    if (updatedRow !== row) (updatedRows ??= previous.rows.slice())[oldIndex] = updatedRow;
+  }
+  const current = updatedRows ? { ...previous, rows: updatedRows } : previous;
+  if (inserts.length + deletes.length + moves.length === 0) return current;
+
+  const placements = moves.map(({ oldIndex, newIndex }) => ({
+    index: newIndex,
+    key: getElement(current.keys, oldIndex),
+    row: getElement(current.rows, oldIndex),
+  }));
+  const createRow = buildRowFactory(previous.columns);
+  for (const { newIndex, key, values } of inserts) placements.push({ index: newIndex, key, row: createRow(values) });
+  return rearrangeRows(current, [...deletes, ...moves.map(({ oldIndex }) => oldIndex)], placements);
+}
+
+/** Returns the operations of a JSON delta, which names rows by their keys. */
+function resolveKeys(previous: RowSet, delta: ResultDelta): RowOperations {
   const inserts = new Map(Object.entries(delta.insert ?? {}));
   const updates = Object.entries(delta.update ?? {});
   const targets = new Map(Object.entries(delta.index ?? {}));
-  const movedKeys = [...targets.keys()].filter((key) => !inserts.has(key));
-  const removedKeys = [...(delta.delete ?? []), ...movedKeys];
-  const findIndex = buildIndexFinder(previous.keys, [...updates.map(([key]) => key), ...removedKeys]);
+  const moves = [...targets].filter(([key]) => !inserts.has(key));
+  const deletedKeys = delta.delete ?? [];
+  const findIndex = buildIndexFinder(previous.keys, [...[...updates, ...moves].map(([key]) => key), ...deletedKeys]);
+  const findColumn = (name: string) => previous.columns.findIndex((column) => column.name === name);
+  let appendIndex = previous.keys.length - deletedKeys.length - moves.length;
+  return {
+    inserts: [...inserts].map(([key, values]) => ({ newIndex: targets.get(key) ?? appendIndex++, key, values })),
+    updates: updates.map(([key, values]) => ({
+      oldIndex: findIndex(key),
+      columns: Object.entries(values).map(([name, value]) => [findColumn(name), value]),
+    })),
+    deletes: deletedKeys.map(findIndex),
+    moves: moves.map(([key, newIndex]) => ({ oldIndex: findIndex(key), newIndex })),
+  };
+}
 
-  let updatedRows: UntypedRow[] | undefined;
-  for (const [key, values] of updates) {
-    const index = findIndex(key);
-    const row = updateRow(previous.rows[index] as UntypedRow, values);
-    if (row !== previous.rows[index]) (updatedRows ??= previous.rows.slice())[index] = row;
-  }
-  const current = updatedRows ? { ...previous, rows: updatedRows } : previous;
-  if (inserts.size === 0 && removedKeys.length === 0) return current;
-
-  const placements = movedKeys.map((key) => ({
-    index: targets.get(key) as number,
-    key,
-    row: current.rows[findIndex(key)] as UntypedRow,
-  }));
-  const createRow = buildRowFactory(previous.columns);
-  let appendIndex = previous.keys.length - removedKeys.length;
-  for (const [key, values] of inserts) {
-    placements.push({ index: targets.get(key) ?? appendIndex++, key, row: createRow(values) });
-  }
-  return rearrangeRows(current, removedKeys.map(findIndex), placements);
+function getElement<Element>(elements: readonly Element[], index: number): Element {
+  const element = elements[index];
+  if (element === undefined) throw new Error(`index ${index} is outside a list of ${elements.length} rows or columns`);
+  return element;
 }
 
 export function buildRowFactory(columns: readonly Column[]): (values: readonly Json[]) => UntypedRow {
@@ -97,8 +116,8 @@ export function buildRowFactory(columns: readonly Column[]): (values: readonly J
   };
 }
 
-function updateRow(row: UntypedRow, values: UntypedRow): UntypedRow {
-  const changes = Object.entries(values).filter(([name, value]) => !areValuesEqual(row[name], value));
+function updateRow(row: UntypedRow, values: readonly (readonly [string, Json])[]): UntypedRow {
+  const changes = values.filter(([name, value]) => !areValuesEqual(row[name], value));
   return changes.length === 0 ? row : { ...row, ...Object.fromEntries(changes) };
 }
 
@@ -125,6 +144,10 @@ function buildIndexFinder(keys: readonly string[], searchedKeys: readonly string
 function rearrangeRows(previous: RowSet, removedIndexes: number[], placements: Placement[]): RowSet {
   // Both lists are consumed from their ends.
   removedIndexes.sort((left, right) => right - left);
+  removedIndexes.reduce((endIndex, index) => {
+    if (index >= endIndex) throw new Error(`removed index ${index} is repeated or outside the result`);
+    return index;
+  }, previous.keys.length);
   placements.sort((left, right) => right.index - left.index);
   const rowCount = previous.keys.length - removedIndexes.length + placements.length;
   const [keys, rows] = [new Array<string>(rowCount), new Array<UntypedRow>(rowCount)];

@@ -6,6 +6,7 @@
  * requested until the results have resumed, which they do together. A suspended result is `stale`, at its own version.
  */
 
+import { updateHandle } from "./compact.js";
 import { LiveError } from "./error.js";
 import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
@@ -199,7 +200,7 @@ export class ResultStore {
       subscription.isRequestRepeated = false;
       subscription.hold = subscription.refusalRetry = undefined;
       this.#publishRows(subscription);
-      subscription.handle = delta.handle ?? subscription.handle;
+      subscription.handle = updateHandle(subscription.handle, delta);
       const { query, params } = subscription;
       if (delta.reset && !subscription.minimumVersion)
         this.#resets.push({ query, params: parseJson(params.text) as object, reason: delta.reset, version });

@@ -187,6 +187,7 @@ describe("subscriptions", () => {
         reset_differences: true,
         suspension: true,
         outcome_unknown: true,
+        compact: true,
         move_count: 0,
       },
       { type: "heartbeat", interval_ms: 5_000 },
