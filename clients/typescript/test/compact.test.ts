@@ -137,10 +137,13 @@ SELECT * FROM notes;
     const ids = new Set<number>();
     const drawOperation = () => {
       const key = { id: drawInteger(40) };
-      if (!ids.has(key.id)) return ids.add(key.id) && { op: "insert", row: { ...key, ...drawValues() } };
-      return drawInteger(3) === 0
-        ? ids.delete(key.id) && { op: "delete", key }
-        : { op: "update", key, set: drawValues() };
+      if (!ids.has(key.id)) {
+        ids.add(key.id);
+        return { op: "insert", row: { ...key, ...drawValues() } };
+      }
+      if (drawInteger(3) > 0) return { op: "update", key, set: drawValues() };
+      ids.delete(key.id);
+      return { op: "delete", key };
     };
     for (let round = 1; round <= 30; round++) {
       if (round % 10 === 0) sockets.at(-1)?.terminate();

@@ -125,14 +125,15 @@ fn answer_a_result_of_many_small_rows_while_large_results_are_unsent() {
         Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     let create_issue = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 1), (Column::Priority, 1)]);
-    simulation.writers.add_transaction(&mut simulation.history, (-100..0).map(create_issue).collect());
+    simulation.writers.add_transaction(&mut simulation.history, (-20..0).map(create_issue).collect());
     simulation.verify_convergence();
     let gateway = simulation.cluster.choose_node(Role::Gateway);
     let limits = LinkLimits { bytes_per_second: 400_000, extra_delay: Duration::ZERO };
     simulation.cluster.network.limit_links(gateway, limits);
 
     let create_requests = |length| vec![json!({"id": 0, "query": "padded", "params": {"length": length}})];
-    open_subscriptions(&mut simulation, 2, create_requests(80_000));
+    // Rows of this length are not compressed.
+    open_subscriptions(&mut simulation, 2, create_requests(400_000));
     simulation.run_for(Duration::from_secs(1));
     let (start, other) = (simulation.get_time(), open_subscriptions(&mut simulation, 1, create_requests(1)));
     assert_eq!(wait_for_message(&mut simulation, other)["type"], "subscribed");

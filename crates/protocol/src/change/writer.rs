@@ -1,7 +1,7 @@
 //! Encodes operations in blocks. A block's strings are contiguous, so that they compress well, and precede its operations.
 
 use std::cell::RefCell;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use livejoin_data::{Datum, append_json};
@@ -12,11 +12,12 @@ use super::{ChangeBody, RowKey, Value, operation_kind, value_kind};
 /// A writer keeps a buffer up to this size for its next change, and gives a larger one to the finished change.
 const RETAINED_BUFFER_BYTES_MAX: usize = 256 << 10;
 
-/// A block ends after the row that reaches this size, which bounds the time of one compression.
+/// A block ends after the row that reaches this size.
 const BLOCK_BYTES: usize = 64 << 10;
 
-/// Shorter text rarely gains more than the header of a frame costs.
-const COMPRESSED_BYTES_MIN: usize = 96;
+/// Shorter text rarely gains more than the header of a frame costs. Longer text, from one long row, would make a step of
+/// more than a millisecond.
+const COMPRESSED_BYTES: RangeInclusive<usize> = 96..=256 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 
 const STRING_CACHE_LENGTH: usize = 512;
@@ -169,7 +170,7 @@ impl ChangeWriter {
 
     /// Returns whether `compressed_text` is a shorter form of `text`.
     fn compress_text(&mut self) -> bool {
-        if self.text.len() < COMPRESSED_BYTES_MIN {
+        if !COMPRESSED_BYTES.contains(&self.text.len()) {
             return false;
         }
         self.compressed_text.clear();
