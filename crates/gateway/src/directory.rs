@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{GatewayMember, Member, MemberState, Placement};
 use livejoin_data::PartitionId;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::RouteEntry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -36,6 +37,8 @@ pub(crate) struct Directory {
     gateways: BTreeMap<(String, String), (GatewayMember, Instant)>,
     placement: Placement,
     connection_counts: BTreeMap<PartitionId, usize>,
+    /// Until then, new tabs are sent to another zone.
+    diversion_deadline: Option<Instant>,
 }
 
 impl Directory {
@@ -55,6 +58,14 @@ impl Directory {
         self.placement.update_members(members);
     }
 
+    /// Reports that this process did not run for `duration`. Its zone's engines may have been paused too, and would give a new
+    /// tab old rows until this gateway has noticed their lag.
+    pub fn handle_own_pause(&mut self, duration: Duration, now: Instant) {
+        if duration >= STALENESS_THRESHOLD {
+            self.diversion_deadline = Some(now + STALENESS_THRESHOLD);
+        }
+    }
+
     pub fn add_connection(&mut self, partition: PartitionId) {
         *self.connection_counts.entry(partition).or_default() += 1;
     }
@@ -72,10 +83,18 @@ impl Directory {
 
     /// Returns where a tab without results should move after `move_count` moves, or `None` if it stays.
     /// `tab_key` differs between tabs.
-    pub fn find_better_gateway(&self, partition: PartitionId, move_count: u32, tab_key: u64) -> Option<&GatewayMember> {
+    pub fn find_better_gateway(
+        &self,
+        partition: PartitionId,
+        move_count: u32,
+        tab_key: u64,
+        now: Instant,
+    ) -> Option<&GatewayMember> {
         let home = self.find_home(partition).filter(|_| move_count < MOVE_COUNT_MAX)?;
         let connection_count = self.connection_counts.get(&partition).copied().unwrap_or(0);
-        let target = if home.node.name == self.own_name {
+        let target = if self.diversion_deadline > Some(now) {
+            self.find_fallback(&[], partition.0.into())
+        } else if home.node.name == self.own_name {
             let is_full = connection_count >= HOME_CONNECTION_COUNT_MAX;
             self.list_peers().filter(|_| is_full).max_by_key(|peer| compute_score(peer, tab_key))
         } else {
@@ -94,23 +113,27 @@ impl Directory {
     ) -> Vec<RouteEntry> {
         // The gateways that share a large partition choose different fallbacks.
         let key = partition.map_or(tab_key, |it| xxh3_64_with_seed(self.own_name.as_bytes(), it.0.into()));
-        let own_gateway = self.list_gateways().find(|gateway| gateway.node.name == self.own_name);
         let mut route = Vec::from_iter(target);
         for _ in 0..FALLBACK_COUNT {
-            let rank_peer = |peer: &&GatewayMember| {
-                let mut earlier_nodes = own_gateway.iter().chain(&route).map(|gateway| &gateway.node);
-                (
-                    own_gateway.is_some_and(|own| own.node.zone == peer.node.zone),
-                    own_gateway.is_some_and(|own| own.node.machine == peer.node.machine),
-                    earlier_nodes.clone().any(|node| node.zone == peer.node.zone),
-                    earlier_nodes.any(|node| node.machine == peer.node.machine),
-                    Reverse(compute_score(peer, key)),
-                )
-            };
-            let fallback = self.list_peers().filter(|peer| !route.contains(peer)).min_by_key(rank_peer);
-            route.extend(fallback);
+            route.extend(self.find_fallback(&route, key));
         }
         route.into_iter().map(|it| RouteEntry { name: it.node.name.clone(), host: it.public_host.clone() }).collect()
+    }
+
+    /// Returns the peer that is least likely to fail together with this gateway, and then with those of `route`.
+    fn find_fallback(&self, route: &[&GatewayMember], key: u64) -> Option<&GatewayMember> {
+        let own_gateway = self.list_gateways().find(|gateway| gateway.node.name == self.own_name);
+        let rank_peer = |peer: &&GatewayMember| {
+            let mut earlier_nodes = own_gateway.iter().chain(route).map(|gateway| &gateway.node);
+            (
+                own_gateway.is_some_and(|own| own.node.zone == peer.node.zone),
+                own_gateway.is_some_and(|own| own.node.machine == peer.node.machine),
+                earlier_nodes.clone().any(|node| node.zone == peer.node.zone),
+                earlier_nodes.any(|node| node.machine == peer.node.machine),
+                Reverse(compute_score(peer, key)),
+            )
+        };
+        self.list_peers().filter(|peer| !route.contains(peer)).min_by_key(rank_peer)
     }
 
     fn list_gateways(&self) -> impl Iterator<Item = &GatewayMember> {
@@ -210,26 +233,42 @@ mod tests {
 
     #[test]
     fn spread_the_tabs_of_a_large_partition() {
-        let mut directory = create_directory(Instant::now());
+        let now = Instant::now();
+        let mut directory = create_directory(now);
         directory.own_name = directory.find_home(PARTITION).unwrap().node.name.clone();
         for _ in 0..HOME_CONNECTION_COUNT_MAX {
-            assert_eq!(directory.find_better_gateway(PARTITION, 1, 0), None);
+            assert_eq!(directory.find_better_gateway(PARTITION, 1, 0, now), None);
             directory.add_connection(PARTITION);
         }
-        let targets = (0..200).map(|tab_key| &directory.find_better_gateway(PARTITION, 1, tab_key).unwrap().node.name);
+        let targets =
+            (0..200).map(|tab_key| &directory.find_better_gateway(PARTITION, 1, tab_key, now).unwrap().node.name);
         assert_eq!(BTreeSet::from_iter(targets).len(), 11);
-        assert_eq!(directory.find_better_gateway(PARTITION, MOVE_COUNT_MAX, 0), None);
+        assert_eq!(directory.find_better_gateway(PARTITION, MOVE_COUNT_MAX, 0, now), None);
     }
 
     #[test]
     fn keep_a_tab_that_has_moved_or_whose_partition_is_here() {
-        let mut directory = create_directory(Instant::now());
+        let now = Instant::now();
+        let mut directory = create_directory(now);
         let home = directory.find_home(PARTITION).unwrap().clone();
         directory.own_name = if home.node.name == "gateway-0" { "gateway-1" } else { "gateway-0" }.into();
-        assert_eq!(directory.find_better_gateway(PARTITION, 1, 0), None);
+        assert_eq!(directory.find_better_gateway(PARTITION, 1, 0, now), None);
         directory.add_connection(PARTITION);
-        assert_eq!(directory.find_better_gateway(PARTITION, 0, 0), None);
+        assert_eq!(directory.find_better_gateway(PARTITION, 0, 0, now), None);
         directory.remove_connection(PARTITION);
-        assert_eq!(directory.find_better_gateway(PARTITION, 0, 0), Some(&home));
+        assert_eq!(directory.find_better_gateway(PARTITION, 0, 0, now), Some(&home));
+    }
+
+    #[test]
+    fn send_new_tabs_to_another_zone_just_after_a_long_pause() {
+        let now = Instant::now();
+        let mut directory = create_directory(now);
+        let home = directory.find_home(PARTITION).unwrap().node.clone();
+        directory.own_name = home.name;
+        directory.handle_own_pause(STALENESS_THRESHOLD / 2, now);
+        assert_eq!(directory.find_better_gateway(PARTITION, 1, 0, now), None);
+        directory.handle_own_pause(STALENESS_THRESHOLD, now);
+        assert_ne!(directory.find_better_gateway(PARTITION, 1, 0, now).unwrap().node.zone, home.zone);
+        assert_eq!(directory.find_better_gateway(PARTITION, 1, 0, now + STALENESS_THRESHOLD), None);
     }
 }

@@ -67,3 +67,37 @@ impl Drain {
         (ids, target_name)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    fn create_drain(connection_count: usize, peer_loads: &[(&str, u64)]) -> Drain {
+        let mut connections = SlotMap::<ConnectionId, ()>::default();
+        let mut drain = Drain::new((0..connection_count).map(|_| connections.insert(())).collect(), true);
+        assert_eq!(drain.start_moves(Instant::now()), (Vec::new(), None), "the peers' loads are unknown");
+        drain.peer_loads = Some(peer_loads.iter().map(|&(name, load)| (name.to_owned(), load)).collect());
+        drain
+    }
+
+    #[test]
+    fn fill_the_emptiest_peer_first() {
+        let mut drain = create_drain(1000, &[("a", 120), ("b", 0)]);
+        let targets = Vec::from_iter((0..5).flat_map(|_| drain.start_moves(Instant::now()).1));
+        assert_eq!(targets, ["b", "b", "b", "a", "b"]);
+    }
+
+    #[test]
+    fn start_further_moves_only_as_earlier_ones_finish_or_time_out() {
+        let (mut drain, now) = (create_drain(2000, &[("a", 0)]), Instant::now());
+        let start_all_moves = |drain: &mut Drain| Vec::from_iter((0..100).flat_map(|_| drain.start_moves(now).0));
+        let ids = start_all_moves(&mut drain);
+        assert_eq!(ids.len(), 500);
+        assert_eq!(drain.take_failed_moves(|id| !ids[..30].contains(&id), now), []);
+        assert_eq!(start_all_moves(&mut drain).len(), 30);
+        assert_eq!(drain.take_failed_moves(|_| true, now + MOVE_TIMEOUT).len(), 500);
+        assert_eq!(start_all_moves(&mut drain).len(), 500);
+    }
+}

@@ -36,8 +36,9 @@ impl Connection {
         let (partition, tab_key) = (self.find_main_partition(services, requests), self.id.data().as_ffi());
         let is_movable = !services.config.no_affinity && requests.iter().all(|request| request.resume.is_none());
         let directory = &mut services.directory;
-        let target =
-            partition.filter(|_| is_movable).and_then(|it| directory.find_better_gateway(it, move_count, tab_key));
+        let target = partition
+            .filter(|_| is_movable)
+            .and_then(|it| directory.find_better_gateway(it, move_count, tab_key, services.now));
         let (gateways, should_move) = (directory.create_route(target, partition, tab_key), target.is_some());
         if should_move {
             self.admitted_at = self.admitted_at.max(services.now + REDIRECT_TIMEOUT);
