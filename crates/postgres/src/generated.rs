@@ -95,7 +95,7 @@ pub(crate) fn compile_generation_expression(
     generation.find_problem().map_or(Ok(()), Err)?;
     let sql = generation.get_expression();
     let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", upstream.qualified_name);
-    let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.to_string())?;
+    let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.message)?;
     let plan = &application.list_queries()[0].plan;
     let expression = resolve_variable(&plan.root, plan.output[0], table);
     let mut columns = vec![upstream.get_column(index)];

@@ -10,7 +10,7 @@
 //! | `decoder`, `event_trigger` | From replication messages to changes; the proof of continuity. No I/O |
 //! | `revision`, `visibility`, `tables` | Which stored rows are exact; open transactions, backfills and switches. No I/O |
 //! | `source` | The state machine: epochs, standby, positions, the checkpoint. No I/O |
-//! | `connection`, `setup`, `check`, `shadowing`, `parse_tree`, `session`, `standby_check` | Everything that is sent to PostgreSQL |
+//! | `connection`, `setup`, `check`, `removal`, `shadowing`, `parse_tree`, `session`, `standby_check` | Everything that is sent to PostgreSQL |
 //! | `simulated` | The session of the whole-cluster simulation. No I/O |
 //! | `server`, `status` | Options, threads and HTTP |
 
@@ -32,6 +32,7 @@ mod mapping;
 mod mapping_tests;
 mod metrics;
 mod parse_tree;
+mod removal;
 mod revision;
 mod rows;
 mod server;
@@ -48,5 +49,6 @@ mod visibility;
 
 pub use check::{CheckReport, check_database, compile_against_catalog};
 pub use connection::PostgresUrl;
+pub use removal::{RemovalOptions, remove_slot};
 pub use server::{SourceOptions, URL_VARIABLE, run_source};
 pub use setup::SlotName;

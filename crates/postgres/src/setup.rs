@@ -63,7 +63,7 @@ pub(crate) struct Slot {
     /// Whether standbys may synchronize it. `None` before PostgreSQL 17.
     pub has_failover: Option<bool>,
     /// Whether it is a `pgoutput` slot of this database.
-    is_compatible: bool,
+    pub is_compatible: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -71,7 +71,6 @@ struct ServerSettings {
     wal_level: String,
     is_in_recovery: bool,
     free_slot_count: i64,
-    slot: Option<Slot>,
 }
 
 pub(crate) async fn check_version(connection: &mut Connection) -> Result<()> {
@@ -104,26 +103,32 @@ pub(crate) async fn enable_statistics(connection: &mut Connection) -> Result<()>
     Err(SourceError::Setup("track_counts is off; as a superuser, run ALTER ROLE ... SET track_counts = on".to_owned()))
 }
 
+pub(crate) async fn read_slot(connection: &mut Connection, name: &SlotName) -> Result<Option<Slot>> {
+    let sql = format!(
+        "SELECT coalesce((
+            SELECT json_build_object(
+                'confirmed_lsn', CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn - '0/0' END,
+                'active_pid', active_pid,
+                'holder_name', (SELECT application_name FROM pg_stat_activity WHERE pid = active_pid),
+                'is_synchronized', to_jsonb(slot) -> 'synced' = 'true' IS TRUE,
+                'has_failover', to_jsonb(slot) -> 'failover',
+                'is_compatible', coalesce(plugin = 'pgoutput' AND database = current_database(), false))
+            FROM pg_replication_slots slot WHERE slot_name = '{}'), 'null')",
+        name.as_str()
+    );
+    connection.query_json(&sql).await
+}
+
 /// Checks the server's settings, and returns the slot if it exists.
 pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotName) -> Result<Option<Slot>> {
     check_version(connection).await?;
     let name = slot_name.as_str();
-    let sql = format!(
-        "SELECT json_build_object(
+    let slot = read_slot(connection, slot_name).await?;
+    let sql = "SELECT json_build_object(
             'wal_level', current_setting('wal_level'),
             'is_in_recovery', pg_is_in_recovery(),
-            'free_slot_count', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
-            'slot', (
-                SELECT json_build_object(
-                    'confirmed_lsn', CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn - '0/0' END,
-                    'active_pid', active_pid,
-                    'holder_name', (SELECT application_name FROM pg_stat_activity WHERE pid = active_pid),
-                    'is_synchronized', to_jsonb(slot) -> 'synced' = 'true' IS TRUE,
-                    'has_failover', to_jsonb(slot) -> 'failover',
-                    'is_compatible', coalesce(plugin = 'pgoutput' AND database = current_database(), false))
-                FROM pg_replication_slots slot WHERE slot_name = '{name}'))"
-    );
-    let settings: ServerSettings = connection.query_json(&sql).await?;
+            'free_slot_count', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots))";
+    let settings: ServerSettings = connection.query_json(sql).await?;
     let mut problems = Vec::from_iter(enable_statistics(connection).await.err().map(|error| error.to_string()));
     if settings.wal_level != "logical" {
         let level = settings.wal_level;
@@ -133,13 +138,13 @@ pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotNa
     if settings.is_in_recovery {
         problems.push("the server is a standby or is recovering; the URL must name the primary".to_owned());
     }
-    if settings.slot.is_none() && settings.free_slot_count <= 0 {
+    if slot.is_none() && settings.free_slot_count <= 0 {
         problems.push("no replication slot is free; raise max_replication_slots, and restart PostgreSQL".to_owned());
     }
-    if settings.slot.as_ref().is_some_and(|slot| !slot.is_compatible) {
+    if slot.as_ref().is_some_and(|slot| !slot.is_compatible) {
         problems.push(format!("slot \"{name}\" belongs to another database or plugin; choose another --postgres-slot"));
     }
-    if problems.is_empty() { Ok(settings.slot) } else { Err(SourceError::Setup(problems.join("\n"))) }
+    if problems.is_empty() { Ok(slot) } else { Err(SourceError::Setup(problems.join("\n"))) }
 }
 
 /// Makes `Mapping::is_published` true for the next reading of the catalog.

@@ -48,6 +48,8 @@ pub enum Command {
     Backup(livejoin_backup::BackupOptions),
     /// Write a backup into an empty log
     Restore(livejoin_backup::RestoreOptions),
+    /// Drop the replication slot, publication and event trigger of a stopped cluster from PostgreSQL
+    RemoveSlot(livejoin_postgres::RemovalOptions),
     /// Run a simulated primary, which accepts transactions or stands by
     Primary(livejoin_primary::PrimaryOptions),
     /// Run a PostgreSQL source, which follows a database or stands by
@@ -80,6 +82,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::FinalizeUpgrade(options) => admin::finalize_upgrade(options).await,
         Command::Backup(options) => livejoin_backup::run_backup(options).await,
         Command::Restore(options) => livejoin_backup::run_restore(options).await,
+        Command::RemoveSlot(options) => livejoin_postgres::remove_slot(options).await,
         Command::Primary(options) => livejoin_primary::run_primary(options).await,
         Command::PostgresSource(options) => livejoin_postgres::run_source(options).await,
         Command::Log(options) => livejoin_log::run_log_server(options).await,

@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, creat
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::own_writes::Mutation;
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
+use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 use crate::url_target::{start_forwarder, start_rewriting_forwarder};
 
@@ -533,4 +534,35 @@ fn wait_for_slot(cluster: &Cluster, database: &Database, lsn: u64) {
         database.execute("SELECT pg_logical_emit_message(true, 'test', '')");
         query_integer(&mut client, "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") > lsn
     });
+}
+
+#[test]
+fn leave_a_dropped_publication_to_pg_restore() {
+    let mut script = Script::start(SCHEMA, QUERY, &["--primary-arg=--migration-timeout=0s"]);
+    script.check_reloaded_after(|script| {
+        script.client.batch_execute("SET application_name = pg_restore; DROP PUBLICATION livejoin").unwrap();
+        script.cluster.wait_for_log_message("waiting for a restore");
+        script.commit_transaction("CREATE PUBLICATION livejoin");
+        let lsn =
+            script.commit_transaction("ALTER PUBLICATION livejoin ADD TABLE items; INSERT INTO items VALUES (2, 1)");
+        script.client.batch_execute("RESET application_name").unwrap();
+        lsn
+    });
+    script.check_results();
+}
+
+#[test]
+fn keep_the_subscriptions_of_a_table_that_is_briefly_absent_during_a_reload() {
+    let mut script = Script::start(SCHEMA, QUERY, &["--primary-arg=--migration-timeout=60s"]);
+    script.check_reloaded_after(|script| {
+        // The new slot waits for this transaction.
+        script.client.batch_execute("BEGIN; SELECT txid_current()").unwrap();
+        script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin");
+        script.cluster.wait_for_log_message("forking the log for a reload");
+        script.client.batch_execute("DROP TABLE items; COMMIT").unwrap();
+        script.cluster.wait_for_log_message("the reload waits for the next transaction of a migration");
+        let publish_sql = "ALTER PUBLICATION livejoin ADD TABLE items";
+        script.commit_transaction(&format!("{SCHEMA} INSERT INTO items VALUES (2, 1); {publish_sql}"))
+    });
+    assert_eq!(script.recorder.get_refusal(), None);
 }

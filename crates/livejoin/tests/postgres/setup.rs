@@ -12,6 +12,7 @@ use crate::cluster::{
 };
 use crate::database::{Database, query_flush_lsn, query_integer};
 use crate::recorder::Recorder;
+use crate::script::Script;
 
 const SCHEMA_SQL: &str = "
     CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, address inet, area box GENERATED ALWAYS AS (box '0,0,1,1') STORED,
@@ -274,4 +275,43 @@ fn refuse_a_primary_key_that_a_partition_lacks() {
         ALTER TABLE ONLY items ADD PRIMARY KEY (id)",
     );
     check_refusal("SELECT id FROM items", &database.server.get_url(), "is valid in every partition");
+}
+
+#[test]
+fn remove_the_slot_only_while_no_source_uses_it() {
+    let schema_sql = "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint) PARTITION BY RANGE (id)";
+    let (database, mut cluster) = Script::start(schema_sql, "SELECT id FROM items ORDER BY id", &[]).check_results();
+    let (directory, mut client) = (cluster.get_path("."), database.server.connect());
+    let run_removal = || {
+        let arguments = ["remove-slot", "--postgres", &database.server.get_url()];
+        let output = create_command(&directory).args(arguments).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let count_sql = "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)
+        + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_proc WHERE proname ^@ 'livejoin')";
+    let (is_successful, output) = run_removal();
+    assert!(!is_successful && output.contains("stop all sources first"), "{output}");
+    assert_eq!(query_integer(&mut client, count_sql), 4);
+    cluster.restart("SELECT id FROM items ORDER BY id", || {
+        database.execute("SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots");
+        database.execute("SELECT pg_create_logical_replication_slot('other', 'pgoutput')");
+        let (is_successful, output) = run_removal();
+        assert!(is_successful && output.contains("kept event trigger"), "{output}");
+        assert_eq!(query_integer(&mut client, count_sql), 3);
+        database.execute("SELECT pg_drop_replication_slot('other')");
+        assert!(run_removal().0);
+        assert_eq!(query_integer(&mut client, count_sql), 0);
+    });
+}
+
+#[test]
+fn cite_no_internal_query_for_a_refused_generated_column() {
+    let database = Database::start(
+        "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint, body text,
+            term_count integer GENERATED ALWAYS AS (length(to_tsvector('simple', body))) STORED)",
+    );
+    let directory = create_application("SELECT term_count FROM items");
+    let (is_successful, output) = run_check(directory.path(), &database.server.get_url());
+    assert!(!is_successful && output.contains("generated column \"term_count\""), "{output}");
+    assert!(!output.contains("queries.sql:"), "{output}");
 }

@@ -35,7 +35,7 @@ use self::target::run_probe;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
-use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables};
+use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables, read_slot};
 use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Source, WalProof};
 
@@ -207,6 +207,10 @@ async fn replicate_tables(
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
     let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
     let mut sources = link.call(|ingest| ingest.take_sources()).await?;
+    if !sources.is_first_deploy {
+        let publication_id = resume_point.as_ref().and_then(|point| point.snapshot.publication_id);
+        publication::wait_for_restore(&mut session.control, config, publication_id).await?;
+    }
     let (compiled, guard) =
         compile_sources(&mut session.control, config, &sources, &schema, table_states, &mut retry.shadowing).await?;
 
@@ -295,7 +299,7 @@ impl Session<'_> {
     /// Lets standbys synchronize the slot, on PostgreSQL 17 and later. The slot must not be in use.
     async fn enable_slot_failover(&mut self) -> Result<()> {
         let name = &self.config.slot_name;
-        if check_server(&mut self.control, name).await?.is_some_and(|slot| slot.has_failover == Some(false)) {
+        if read_slot(&mut self.control, name).await?.is_some_and(|slot| slot.has_failover == Some(false)) {
             self.replication.execute(&format!("ALTER_REPLICATION_SLOT \"{}\" (FAILOVER true)", name.as_str())).await?;
         }
         Ok(())

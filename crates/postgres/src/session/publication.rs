@@ -1,4 +1,5 @@
-//! Removes tables from the publication, since PostgreSQL refuses to update a published table without a replica identity.
+//! Keeps the publication from breaking other sessions: PostgreSQL refuses to update a published table without a replica
+//! identity, and to restore a publication that exists.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -6,6 +7,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use super::SessionConfig;
 use crate::connection::{Connection, format_id_array};
@@ -16,6 +18,8 @@ use crate::source::CompiledSources;
 /// The stream's catalog check covers only the tables that queries read.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
+const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Deserialize)]
 struct UnneededTable {
     qualified_name: String,
@@ -23,6 +27,31 @@ struct UnneededTable {
     can_alter_publication: bool,
     /// Whether the role could publish the table again.
     is_owned: bool,
+}
+
+/// Returns at once if the publication has `expected_id`. Otherwise the session that has dropped it may be about to create and
+/// fill it, so this waits while `pg_restore` is connected, and for `migration_timeout` while the publication is missing.
+pub(super) async fn wait_for_restore(
+    connection: &mut Connection,
+    config: &SessionConfig,
+    expected_id: Option<u32>,
+) -> Result<()> {
+    let sql = format!(
+        "SELECT json_build_array((SELECT oid::bigint FROM pg_publication WHERE pubname = '{}'), EXISTS (
+            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'))",
+        config.slot_name.as_str()
+    );
+    let (deadline, mut has_logged) = (Instant::now() + config.migration_timeout, false);
+    loop {
+        let (id, is_restoring): (Option<u32>, bool) = connection.query_json(&sql).await?;
+        if id.is_some() && id == expected_id || !is_restoring && (id.is_some() || Instant::now() >= deadline) {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut has_logged, true) {
+            tracing::warn!(is_restoring, "the publication was dropped; waiting for a restore or a migration to end");
+        }
+        sleep(RESTORE_POLL_INTERVAL).await;
+    }
 }
 
 /// Returns the ids of the tables and partitions that queries read, and whose publication cannot make a write fail.

@@ -9,6 +9,7 @@ use livejoin_data::Schema;
 
 use super::Session;
 use super::catalog_watcher::{LOCK_TIMEOUT_SQL, read_mapping};
+use super::refusal_timer::RefusalTimer;
 use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
 use super::stream::{read_xid_snapshot, wait_for_visibility};
@@ -32,6 +33,8 @@ const UNIX_TIME_SQL: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 100
 
 /// An undefined table, column and schema.
 const UNDEFINED_NAME_STATES: [&str; 3] = ["42P01", "42703", "3F000"];
+
+const MIGRATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -73,17 +76,8 @@ impl Session<'_> {
     ) -> Result<(Arc<Mapping>, SchemaGuard)> {
         let publication = &self.config.slot_name;
         let table_states = RevertGuard::read_initial_states(&mut self.control, &mapping.tables, publication).await?;
-        let lsn = self.create_slot(has_slot).await?;
-        let successor = self.link.call(|ingest| ingest.get_deployed_schema().create_empty_successor()).await?;
-        let Schema { names, settings, query_refusals, .. } = Schema::clone(mapping.application.get_schema());
-        let unused_ids = Schema { names, settings, ..successor };
-        let (source, is_strict) = (&sources.current, sources.is_first_deploy);
-        // A reload omits a locked table, so that the queries of the others continue.
-        let no_expressions = (!is_strict).then(KnownExpressions::new);
-        let mapping =
-            read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, no_expressions.as_ref())
-                .await?;
-        let mapping = mapping.refuse_queries(query_refusals);
+        let is_strict = sources.is_first_deploy;
+        let (lsn, mapping) = self.open_snapshot(sources, mapping, has_slot).await?;
         let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.has_complete_publication() || is_strict && !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
@@ -127,6 +121,45 @@ impl Session<'_> {
         self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn, table_states)).await?;
         *started_at = None;
         Ok((mapping, guard))
+    }
+
+    /// As `create_slot`, and also compiles `sources` in the snapshot. Takes another one while a deployed query waits for the
+    /// next transaction of a migration.
+    async fn open_snapshot(
+        &mut self,
+        sources: &Sources,
+        previous: &Mapping,
+        mut has_slot: bool,
+    ) -> Result<(u64, Arc<Mapping>)> {
+        let (successor, deployed_names) = (self.link)
+            .call(|ingest| (ingest.get_deployed_schema().create_empty_successor(), ingest.list_deployed_query_names()))
+            .await?;
+        let Schema { names, settings, query_refusals, .. } = Schema::clone(previous.application.get_schema());
+        let unused_ids = Schema { names, settings, ..successor };
+        let (source, is_strict) = (&sources.current, sources.is_first_deploy);
+        // A reload omits a locked table, so that the queries of the others continue.
+        let no_expressions = (!is_strict).then(KnownExpressions::new);
+        let mut refusal_timer = RefusalTimer::default();
+        loop {
+            let lsn = self.create_slot(std::mem::replace(&mut has_slot, true)).await?;
+            let mapping = read_mapping(
+                &mut self.replication,
+                self.config,
+                source,
+                &unused_ids,
+                is_strict,
+                no_expressions.as_ref(),
+            )
+            .await?;
+            let now = tokio::time::Instant::now();
+            refusal_timer.set_refused_queries(&mapping.list_refused_names() & &deployed_names, now);
+            if !refusal_timer.is_refusal_delayed(self.config.migration_timeout, now) {
+                return Ok((lsn, mapping.refuse_queries(query_refusals)));
+            }
+            tracing::info!("the reload waits for the next transaction of a migration");
+            self.replication.execute("ROLLBACK").await?;
+            tokio::time::sleep(MIGRATION_RETRY_INTERVAL).await;
+        }
     }
 
     /// Leaves the replication connection in a transaction that sees the database at the returned LSN.

@@ -6,7 +6,7 @@
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Change, ProvenLoss, Schema, StreamId, TableId};
@@ -108,6 +108,12 @@ impl Ingest<'_> {
             self.active.deployment.promote_pending();
         }
         is_pending
+    }
+
+    /// Omits the refused queries.
+    pub fn list_deployed_query_names(&self) -> BTreeSet<String> {
+        let queries = self.replica.get_application().into_iter().flat_map(|application| application.list_queries());
+        queries.map(|query| query.name.clone()).collect()
     }
 
     pub fn get_snapshot_lsn(&mut self) -> u64 {

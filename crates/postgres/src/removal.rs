@@ -1,0 +1,65 @@
+//! Removes the objects that sources have created in a database.
+
+use anyhow::{Context, ensure};
+
+use crate::connection::{Connection, PostgresUrl, quote_identifier};
+use crate::event_trigger::TRIGGER_NAME;
+use crate::server::URL_VARIABLE;
+use crate::setup::{SlotName, read_slot};
+
+#[derive(Debug, clap::Args)]
+pub struct RemovalOptions {
+    /// URL of the database; prefer the environment variable, since other users can read process arguments
+    #[arg(long, env = URL_VARIABLE, value_name = "URL", hide_env_values = true)]
+    postgres: PostgresUrl,
+
+    /// Name of the replication slot and of the publication
+    #[arg(long, env = "LIVEJOIN_POSTGRES_SLOT", value_name = "NAME", default_value = SlotName::DEFAULT)]
+    postgres_slot: SlotName,
+}
+
+/// Drops the slot, the publication and the event trigger, and prints each. Objects that do not exist are skipped.
+pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
+    let mut connection = Connection::open_for_queries(&options.postgres, "livejoin-remove-slot").await?;
+    let name = options.postgres_slot.as_str();
+    match read_slot(&mut connection, &options.postgres_slot).await? {
+        Some(slot) => {
+            ensure!(slot.is_compatible, "slot \"{name}\" belongs to another database or plugin");
+            if let Some(pid) = slot.active_pid {
+                anyhow::bail!("slot \"{name}\" is in use by backend {pid}; stop all sources first");
+            }
+            drop_object(&mut connection, "slot", name, &format!("SELECT pg_drop_replication_slot('{name}')")).await?;
+        }
+        None => println!("slot \"{name}\" does not exist"),
+    }
+    let sql = format!(
+        "SELECT json_build_array(
+            EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}'),
+            (SELECT evtfoid::regprocedure FROM pg_event_trigger WHERE evtname = '{TRIGGER_NAME}'),
+            (SELECT min(slot_name) FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput'))"
+    );
+    let (has_publication, trigger_function, other_slot_name): (bool, Option<String>, Option<String>) =
+        connection.query_json(&sql).await?;
+    if has_publication {
+        let sql = format!("DROP PUBLICATION {}", quote_identifier(name));
+        drop_object(&mut connection, "publication", name, &sql).await?;
+    }
+    match (trigger_function, other_slot_name) {
+        (Some(function), None) => {
+            let sql = format!("DROP FUNCTION {function} CASCADE");
+            drop_object(&mut connection, "event trigger", TRIGGER_NAME, &sql).await?;
+        }
+        (Some(_), Some(slot_name)) => {
+            println!("kept event trigger \"{TRIGGER_NAME}\", since slot \"{slot_name}\" may belong to another cluster");
+        }
+        (None, _) => {}
+    }
+    Ok(())
+}
+
+async fn drop_object(connection: &mut Connection, kind: &str, name: &str, sql: &str) -> anyhow::Result<()> {
+    let result = connection.execute(sql).await;
+    result.with_context(|| format!("cannot drop {kind} \"{name}\"; as a role that may, run: {sql};"))?;
+    println!("dropped {kind} \"{name}\"");
+    Ok(())
+}
