@@ -314,3 +314,19 @@ async fn check_the_results_of_each_action_of_an_antagonist() {
         assert_eq!(tenant["subscription_count"], expected_subscription_count - refused_count, "{tenant}");
     }
 }
+
+#[tokio::test]
+async fn check_a_failover_of_postgres_on_synchronized_slots() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--upstream=postgres --postgres-connections=3 --duration=4 --fault=1s:failover:0s";
+    let version = TestPostgres::start().run_program("psql", &["-XAtc", "SHOW server_version_num"]);
+    if version.trim().parse::<u32>().unwrap() < 170_000 {
+        let output =
+            create_command(directory.path(), &format!("bench --scale=0.001 {arguments}")).output().await.unwrap();
+        return assert!(String::from_utf8_lossy(&output.stderr).contains("needs PostgreSQL 17 or later"));
+    }
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert_eq!(report["faults"][0]["reset_count"], 0);
+    assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+}

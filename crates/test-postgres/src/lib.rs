@@ -58,8 +58,7 @@ impl TestPostgres {
         server.run_program("initdb", &[&arguments, locale_arguments.as_slice()].concat());
         server.append_settings(&DEFAULT_SETTINGS);
         server.append_settings(settings);
-        let address = server.port_reservation.local_addr().ok().and_then(|address| address.as_socket());
-        server.resume_on_port(address.expect("the socket is bound").port());
+        server.resume_on_reserved_port();
         server
     }
 
@@ -118,6 +117,13 @@ impl TestPostgres {
         self.port = port;
         self.append_settings(&[("port", &port.to_string())]);
         self.resume();
+    }
+
+    /// Starts a stopped server on the port that it has reserved, and returns that.
+    pub fn resume_on_reserved_port(&mut self) -> u16 {
+        let address = self.port_reservation.local_addr().ok().and_then(|address| address.as_socket());
+        self.resume_on_port(address.expect("the socket is bound").port());
+        self.port
     }
 
     /// Returns a stopped server with a base backup of this running one. `arguments` are those of `pg_basebackup`.

@@ -1,6 +1,5 @@
 //! Failovers to a streaming standby. It synchronizes the slot from PostgreSQL 17 on, and otherwise has none.
 
-use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 
 use crate::cluster::get_json;
@@ -12,7 +11,6 @@ struct Failover {
     script: Script,
     standby: TestPostgres,
     has_synchronized_slot: bool,
-    _standby_port: ReservedPort,
 }
 
 impl Failover {
@@ -20,7 +18,7 @@ impl Failover {
         let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)";
         let mut script = Script::start(schema_sql, "SELECT id::integer FROM items ORDER BY id", &[]);
         let mut standby = script.database.server.create_base_backup(&["--create-slot", "--slot=standby"]);
-        let (url, standby_port) = (script.database.server.get_url(), ReservedPort::reserve(0).unwrap());
+        let url = script.database.server.get_url();
         standby.append_settings(&[
             ("primary_conninfo", &url),
             ("primary_slot_name", "standby"),
@@ -31,7 +29,7 @@ impl Failover {
             standby.append_settings(&[("sync_replication_slots", "on")]);
         }
         standby.write_file("standby.signal", b"");
-        standby.resume_on_port(standby_port.get_address().port());
+        standby.resume_on_reserved_port();
         if has_synchronized_slot {
             let mut client = standby.connect();
             script.cluster.wait_until("the standby has a persistent slot", || {
@@ -42,7 +40,7 @@ impl Failover {
             });
         }
         script.check_followed("INSERT INTO items VALUES (1, 1)");
-        Self { script, standby, has_synchronized_slot, _standby_port: standby_port }
+        Self { script, standby, has_synchronized_slot }
     }
 
     fn wait_for_replay(&self) {

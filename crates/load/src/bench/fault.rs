@@ -25,7 +25,7 @@ or `zone` (every node of the first zone).
   TIME:surge:commits:F:DURATION       Multiply the commit rate by F
   TIME:surge:churn:F:DURATION         Multiply the rates of new subscriptions and connections by F
   TIME:rewind:DURATION                Discard about that much of the newest commits
-  TIME:failover:DURATION              Promote the standby primary, which lags by about that much
+  TIME:failover:DURATION              Promote the standby primary, which lags by about that much. PostgreSQL's needs 0s
   TIME:reconnect                      All tabs reconnect at once
   TIME:stop-reading:PERCENT%:DURATION That share of the tabs stops reading
   TIME:withhold:TABLE:PERCENT%:DURATION

@@ -17,6 +17,7 @@ use super::manifest::{ClusterAccess, Manifest, Node, ZONE_SELECTOR};
 use super::options::BenchOptions;
 use super::resources::{fetch_metrics, find_metric};
 use super::restarts::Restarter;
+use crate::postgres::Database;
 use crate::session::PrimaryClient;
 
 const LOG_LEADER: &str = "log-leader";
@@ -29,6 +30,7 @@ pub struct Injector<'a> {
     pub restarter: Restarter<'a>,
     /// No rewind goes below this position, because the model cannot undo the bulk load.
     pub load_position: u64,
+    pub database: Option<&'a Database>,
 }
 
 pub struct InjectedFault {
@@ -93,6 +95,10 @@ impl Injector<'_> {
                 ("/v1/admin/rewind", json!({"timeline": version.timeline, "position": version.position - lag}))
             }
             FaultAction::Failover { lag } => {
+                if let Some(database) = self.database {
+                    database.promote_standby().await?;
+                    return Ok(Some(format!("promoted in {:.1} s", start_time.elapsed().as_secs_f64())));
+                }
                 ("/v1/admin/failover", json!({"lag": self.count_recent_positions(*lag).await?.1}))
             }
             FaultAction::RollingRestart { role } => {

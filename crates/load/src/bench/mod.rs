@@ -73,7 +73,7 @@ pub async fn run_bench(mut options: BenchOptions) -> anyhow::Result<()> {
         return run_local_cluster(&options, None, termination).await;
     }
     let connection_count = options.get_shard_count() + options.get_total_worker_count();
-    let database = Database::create(options.postgres.as_ref(), connection_count).await?;
+    let database = Database::create(options.postgres.as_ref(), connection_count, options.count_failovers() > 0).await?;
     let run_on_database = async {
         database.create_tables(options.workload.schema).await?;
         run_local_cluster(&options, Some(&database), termination).await
@@ -168,6 +168,7 @@ async fn measure_cluster(
         http: &http,
         restarter: Restarter::new(&access.manifest_path, &http),
         load_position,
+        database,
     };
     let mut backlog = None;
     let collect_statistics = async {

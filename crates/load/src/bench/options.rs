@@ -18,7 +18,7 @@ const DEFAULT_CONNECTIONS_PER_WORKER: usize = 10_000;
 const CONNECTIONS_PER_PROCESS_MAX: usize = 16_000;
 const ENGINES_AT_SCALE_1: f64 = 16.0;
 
-/// A connection waits for each commit's fsync, so this keeps it mostly idle.
+/// Keeps a backend mostly idle.
 const COMMITS_PER_S_PER_POSTGRES_CONNECTION: f64 = 300.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -175,10 +175,20 @@ impl BenchOptions {
         ensure!(self.workload.hot_view_tabs == 0, "--hot-view-tabs needs the idempotency keys of --upstream simulated");
         ensure!(!self.backlog || self.faults.is_empty(), "--backlog cannot be used with --fault");
         for fault in &self.faults {
-            let is_rewind = matches!(fault.action, FaultAction::Rewind { .. } | FaultAction::Failover { .. });
-            ensure!(!is_rewind, "--fault {fault} needs --upstream simulated");
+            let is_lossy = matches!(fault.action, FaultAction::Rewind { .. })
+                || matches!(fault.action, FaultAction::Failover { lag } if !lag.is_zero());
+            ensure!(!is_lossy, "--fault {fault} needs --upstream simulated; PostgreSQL takes only TIME:failover:0s");
         }
+        ensure!(self.count_failovers() <= 1, "PostgreSQL has one standby, so a run can have only one failover");
+        ensure!(
+            self.count_failovers() == 0 || self.postgres.is_none() || self.coordinator.is_some(),
+            "a failover stops PostgreSQL, so it cannot be used with --postgres"
+        );
         Ok(())
+    }
+
+    pub(super) fn count_failovers(&self) -> usize {
+        self.faults.iter().filter(|fault| matches!(fault.action, FaultAction::Failover { .. })).count()
     }
 
     /// Counts the shards of the default workload. Each has one connection to the upstream.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 use tokio_postgres::Client;
@@ -32,20 +33,21 @@ pub struct BacklogReport {
 
 pub struct PostgresRun<'a> {
     client: Client,
-    postmaster_pid: Option<u32>,
+    database: &'a Database,
     primary: &'a PrimaryClient,
 }
 
 impl<'a> PostgresRun<'a> {
-    pub async fn connect(database: &Database, primary: &'a PrimaryClient) -> anyhow::Result<Self> {
+    pub async fn connect(database: &'a Database, primary: &'a PrimaryClient) -> anyhow::Result<Self> {
         let client = database.address.connect_client().await?;
-        Ok(Self { client, postmaster_pid: database.read_postmaster_pid(), primary })
+        Ok(Self { client, database, primary })
     }
 
     /// Does the maintenance that the bulk load would cause in the window, and waits until the log has the load.
     pub async fn finish_load(&self) -> anyhow::Result<()> {
         self.client.batch_execute("VACUUM ANALYZE").await?;
         self.client.batch_execute("CHECKPOINT").await?;
+        self.database.wait_for_standby(&self.client).await?;
         self.wait_for_source(emit_marker(&self.client).await?).await
     }
 
@@ -62,10 +64,17 @@ impl<'a> PostgresRun<'a> {
         second_count: u32,
         samples: &mut Vec<PostgresSample>,
     ) -> anyhow::Result<()> {
-        let mut monitor = PostgresMonitor::new(self.postmaster_pid)?;
+        let mut monitor = PostgresMonitor::new()?;
+        let mut client = Some(self.database.address.connect_client().await?);
         for second in 0..=second_count {
             sleep_until(start_time + Duration::from_secs(second.into())).await;
-            let sample = monitor.take_sample(&self.client).await?;
+            if client.as_ref().is_none_or(Client::is_closed) {
+                client = self.database.address.connect_client().await.ok();
+            }
+            let postmaster_pid = self.database.read_postmaster_pid();
+            let sample = OptionFuture::from(client.as_ref().map(|it| monitor.take_sample(it, postmaster_pid))).await;
+            // A sample is empty during a failover.
+            let sample = sample.and_then(Result::ok).unwrap_or_default();
             samples.extend((second > 0).then_some(sample));
         }
         Ok(())

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::BytesMut;
@@ -26,6 +26,15 @@ use super::DatabaseAddress;
 use crate::client::receive::{enable_timestamps, poll_receive};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// PostgreSQL's answer to `COMMIT`.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub end_lsn: u64,
+    pub arrival_time: Instant,
+}
 
 /// A line of the simulated primary's transaction stream.
 #[derive(Deserialize)]
@@ -63,6 +72,10 @@ impl Operation<'_> {
 }
 
 pub struct CommitConnection {
+    address: DatabaseAddress,
+    origin_name: String,
+    /// The end of the origin's last commit when the connection was opened, or 0.
+    pub initial_lsn: u64,
     stream: TcpStream,
     lsn_query: String,
     /// The names of the prepared statements, by their text.
@@ -75,22 +88,45 @@ pub struct CommitConnection {
 impl CommitConnection {
     /// `origin_index` must be unique among the connections of a run.
     pub async fn connect(address: &DatabaseAddress, origin_index: u64) -> anyhow::Result<Self> {
-        let mut stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        let origin_name = format!("{}_{origin_index}", address.name);
+        address.connect_client().await?.execute("SELECT pg_replication_origin_create($1)", &[&origin_name]).await?;
+        Self::open(address, address.ports[0], origin_name).await
+    }
+
+    /// Returns a connection with the same origin to the standby, once that is promoted.
+    pub async fn connect_to_standby(&self) -> anyhow::Result<Self> {
+        ensure!(self.address.has_standby(), "PostgreSQL closed the connection");
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
+        loop {
+            match Self::open(&self.address, self.address.ports[1], self.origin_name.clone()).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RECONNECT_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Fails on a standby, which sets up no origin.
+    async fn open(address: &DatabaseAddress, port: u16, origin_name: String) -> anyhow::Result<Self> {
+        let mut stream = TcpStream::connect((address.host.as_str(), port)).await?;
         stream.set_nodelay(true)?;
         enable_timestamps(&stream)?;
         let (client, connection) = address.create_config().connect_raw(&mut stream, NoTls).await?;
-        let create_origin = async {
-            let name = format!("{}_{origin_index}", address.name);
-            let row = client.query_one("SELECT pg_replication_origin_create($1)", &[&name]).await?;
-            client.execute("SELECT pg_replication_origin_session_setup($1)", &[&name]).await?;
+        let set_up_origin = async {
+            client.execute("SELECT pg_replication_origin_session_setup($1)", &[&origin_name]).await?;
             client.batch_execute("SET synchronous_commit = on").await?;
-            anyhow::Ok(row.get::<_, u32>(0))
+            let sql =
+                "SELECT local_id, (local_lsn - '0/0')::bigint FROM pg_replication_origin_status WHERE external_id = $1";
+            let row = client.query_one(sql, &[&origin_name]).await?;
+            anyhow::Ok((row.get::<_, u32>(0), row.get::<_, i64>(1).cast_unsigned()))
         };
-        let origin_id = tokio::select! {
-            result = create_origin => result.context("cannot set up a replication origin")?,
+        let (origin_id, initial_lsn) = tokio::select! {
+            result = set_up_origin => result.context("cannot set up a replication origin")?,
             result = connection => bail!("PostgreSQL closed the connection: {result:?}"),
         };
         Ok(Self {
+            address: address.clone(),
+            origin_name,
+            initial_lsn,
             stream,
             lsn_query: format!(
                 "SELECT local_lsn - '0/0' FROM pg_show_replication_origin_status() WHERE local_id = {origin_id}"
@@ -102,8 +138,12 @@ impl CommitConnection {
         })
     }
 
-    pub fn queue_transaction(&mut self, line: &str) -> anyhow::Result<()> {
+    /// With `is_synchronous`, the answer proves that this transaction and all earlier ones are durable.
+    pub fn queue_transaction(&mut self, line: &str, is_synchronous: bool) -> anyhow::Result<()> {
         self.queue_statement("BEGIN".to_owned(), [])?;
+        if !is_synchronous {
+            self.queue_statement("SET LOCAL synchronous_commit = off".to_owned(), [])?;
+        }
         for operation in serde_json::from_str::<Transaction<'_>>(line)?.operations {
             self.queue_statement(operation.format_statement(), operation.row.values().chain(operation.key.values()))?;
         }
@@ -132,24 +172,27 @@ impl CommitConnection {
         Ok(frontend::execute("", 0, &mut self.output)?)
     }
 
-    /// Writes or reads once. Returns the end LSN and the answer's arrival time of each new commit. Cancellation-safe.
-    pub async fn exchange_messages(&mut self) -> anyhow::Result<Vec<(u64, Instant)>> {
+    /// Writes or reads once. Returns the new answers, or `None` after the last one of a closed connection. Cancellation-safe.
+    pub async fn exchange_messages(&mut self) -> anyhow::Result<Option<Vec<Answer>>> {
         let (reader, mut writer) = self.stream.split();
-        let (byte_count, arrival_time) = tokio::select! {
+        let received = tokio::select! {
             biased;
             result = tokio::io::AsyncWriteExt::write_buf(&mut writer, &mut self.output), if !self.output.is_empty() => {
-                return Ok(result.map(|_| Vec::new())?);
+                if result.is_err() {
+                    self.output.clear();
+                }
+                return Ok(Some(Vec::new()));
             }
-            result = poll_fn(|context| poll_receive(reader.as_ref(), context, &mut self.read_buffer)) => result?,
+            result = poll_fn(|context| poll_receive(reader.as_ref(), context, &mut self.read_buffer)) => result,
         };
-        ensure!(byte_count > 0, "PostgreSQL closed the connection");
+        let Ok((byte_count @ 1.., arrival_time)) = received else { return Ok(None) };
         self.input.extend_from_slice(&self.read_buffer[..byte_count]);
-        let mut commits = Vec::new();
+        let mut answers = Vec::new();
         while let Some(message) = Message::parse(&mut self.input)? {
             match message {
                 Message::DataRow(row) => {
                     let range = row.ranges().next()?.flatten().context("the replication origin has no LSN")?;
-                    commits.push((str::from_utf8(&row.buffer()[range])?.parse()?, arrival_time));
+                    answers.push(Answer { end_lsn: str::from_utf8(&row.buffer()[range])?.parse()?, arrival_time });
                 }
                 Message::CommandComplete(body) => {
                     ensure!(!body.tag()?.ends_with(" 0"), "PostgreSQL lacks a row of the model: {}", body.tag()?);
@@ -161,6 +204,6 @@ impl CommitConnection {
                 _ => {}
             }
         }
-        Ok(commits)
+        Ok(Some(answers))
     }
 }

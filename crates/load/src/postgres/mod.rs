@@ -3,16 +3,17 @@
 mod connection;
 mod database;
 mod monitor;
+mod standby;
 
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
-pub use connection::CommitConnection;
+pub use connection::{Answer, CommitConnection};
 pub use database::{Database, copy_batch, emit_marker};
 pub use monitor::{PostgresMonitor, PostgresSample};
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, NoTls};
 
 const PASSWORD_VARIABLE: &str = "PGPASSWORD";
@@ -22,7 +23,8 @@ const DEFAULT_PORT: u16 = 5432;
 #[derive(Clone)]
 pub struct DatabaseAddress {
     host: String,
-    port: u16,
+    /// The primary is at one of them.
+    ports: Vec<u16>,
     user: String,
     password: String,
     name: String,
@@ -31,7 +33,11 @@ pub struct DatabaseAddress {
 impl DatabaseAddress {
     fn create_config(&self) -> Config {
         let mut config = Config::new();
-        config.host(&self.host).port(self.port).user(&self.user).password(&self.password).dbname(&self.name);
+        for &port in &self.ports {
+            config.host(&self.host).port(port);
+        }
+        config.user(&self.user).password(&self.password).dbname(&self.name);
+        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         config
     }
 
@@ -40,6 +46,10 @@ impl DatabaseAddress {
         let (client, connection) = connected.with_context(|| format!("cannot connect to {self:?}"))?;
         tokio::spawn(connection);
         Ok(client)
+    }
+
+    fn has_standby(&self) -> bool {
+        self.ports.len() > 1
     }
 
     /// Adds `--postgres`, with the password in the environment.
@@ -53,7 +63,10 @@ impl fmt::Debug for DatabaseAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [host, user, name] =
             [&self.host, &self.user, &self.name].map(|text| text.replace('\\', r"\\").replace('\'', r"\'"));
-        write!(formatter, "host='{host}' port={} user='{user}' dbname='{name}' sslmode=disable", self.port)
+        let hosts = vec![host; self.ports.len()].join(",");
+        let ports = Vec::from_iter(self.ports.iter().map(u16::to_string)).join(",");
+        write!(formatter, "host='{hosts}' port={ports} user='{user}' dbname='{name}' ")?;
+        write!(formatter, "sslmode=disable target_session_attrs=read-write")
     }
 }
 
@@ -62,7 +75,9 @@ impl FromStr for DatabaseAddress {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let config: Config = text.parse()?;
-        let ([Host::Tcp(host)], Some(user)) = (config.get_hosts(), config.get_user()) else {
+        let mut hosts = config.get_hosts().to_vec();
+        hosts.dedup();
+        let ([Host::Tcp(host)], Some(user)) = (&hosts[..], config.get_user()) else {
             anyhow::bail!("expected a user and one TCP host, as in postgresql://postgres@127.0.0.1/postgres");
         };
         let is_local = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
@@ -73,7 +88,7 @@ impl FromStr for DatabaseAddress {
         let password = config.get_password().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
         Ok(Self {
             host: host.clone(),
-            port: config.get_ports().first().copied().unwrap_or(DEFAULT_PORT),
+            ports: if config.get_ports().is_empty() { vec![DEFAULT_PORT] } else { config.get_ports().to_vec() },
             user: user.to_owned(),
             password: password.or_else(|| std::env::var(PASSWORD_VARIABLE).ok()).unwrap_or_default(),
             name: config.get_dbname().unwrap_or(user).to_owned(),

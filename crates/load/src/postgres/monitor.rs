@@ -8,7 +8,7 @@ const SLOT_SQL: &str = "SELECT max(pg_current_wal_lsn() - confirmed_flush_lsn)::
     max(pg_current_wal_lsn() - restart_lsn)::bigint, max(active_pid)
     FROM pg_replication_slots WHERE database = current_database()";
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Default, Serialize)]
 pub struct PostgresSample {
     /// `None` for a server that the benchmark has not started.
     pub cores: Option<f64>,
@@ -33,23 +33,26 @@ impl PostgresSample {
 }
 
 pub struct PostgresMonitor {
-    postmaster_pid: Option<Pid>,
     system: System,
 }
 
 impl PostgresMonitor {
-    pub fn new(postmaster_pid: Option<u32>) -> anyhow::Result<Self> {
-        Ok(Self { postmaster_pid: postmaster_pid.map(Pid::from_u32), system: System::new()? })
+    pub fn new() -> anyhow::Result<Self> {
+        Ok(Self { system: System::new()? })
     }
 
     /// The cores are those since the previous call.
-    pub async fn take_sample(&mut self, client: &Client) -> anyhow::Result<PostgresSample> {
+    pub async fn take_sample(
+        &mut self,
+        client: &Client,
+        postmaster_pid: Option<u32>,
+    ) -> anyhow::Result<PostgresSample> {
         let slot = client.query_one(SLOT_SQL, &[]).await?;
         let walsender_pid = slot.get::<_, Option<i32>>(2).map(|pid| Pid::from_u32(pid.cast_unsigned()));
         let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cpu();
         self.system.refresh_processes_specifics(ProcessesToUpdate::All, true, refresh_kind);
         let sum_cores = |is_selected: &dyn Fn(&Process) -> bool| {
-            let parent = Some(self.postmaster_pid?);
+            let parent = Some(Pid::from_u32(postmaster_pid?));
             let processes = self.system.processes().values().filter(|it| it.parent() == parent && is_selected(it));
             Some(processes.map(|process| f64::from(process.cpu_usage()) / 100.0).sum())
         };
