@@ -1,5 +1,7 @@
 # The PostgreSQL source's rows on disk
 
+The pages and the cache of blocks below have since been [replaced by a log](source-pipeline.md).
+
 ## Problem
 
 Each source, active or standby, held every replicated row in memory: about 140 bytes for a row of 110. It needs the rows because PostgreSQL

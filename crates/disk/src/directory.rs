@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use super::{Disk, FileSystem, Job, Lane};
+use super::{Disk, FileReader, FileSystem, Job, Lane};
 
 const LOCK_FILE_NAME: &str = "lock";
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -87,8 +87,19 @@ impl Disk for DirectoryDisk {
         &*self.directory
     }
 
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
+        self.directory.open_for_writing(name)?;
+        Ok(Box::new(self.directory.open_for_reading(name)?))
+    }
+
     fn submit_job(&self, lane: Lane, job: Job) {
         self.queues[lane as usize].send(job).expect("workers run until the disk is dropped");
+    }
+}
+
+impl FileReader for File {
+    fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
     }
 }
 
@@ -175,6 +186,15 @@ impl Directory {
         self.sync_data(&file)
     }
 
+    fn open_for_reading(&self, name: &str) -> io::Result<File> {
+        let file = File::open(self.path.join(name))?;
+        if !self.reads_ahead {
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+        }
+        Ok(file)
+    }
+
     fn open_for_writing(&self, name: &str) -> io::Result<File> {
         self.restore_cache_directory()?;
         File::options().create(true).truncate(false).write(true).open(self.path.join(name))
@@ -209,24 +229,10 @@ impl FileSystem for Directory {
     }
 
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
-        let file = File::open(self.path.join(name))?;
-        if !self.reads_ahead {
-            #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
-        }
+        let file = self.open_for_reading(name)?;
         let mut bytes = vec![0; length.min(file.metadata()?.len().saturating_sub(offset)) as usize];
         file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
-    }
-
-    #[cfg(target_os = "linux")]
-    fn prefetch_ranges(&self, name: &str, ranges: &[std::ops::Range<u64>]) -> io::Result<()> {
-        let file = File::open(self.path.join(name))?;
-        for range in ranges {
-            let Some(length) = std::num::NonZero::new(range.end - range.start) else { continue };
-            rustix::fs::fadvise(&file, range.start, Some(length), rustix::fs::Advice::WillNeed)?;
-        }
-        Ok(())
     }
 
     #[cfg(target_os = "linux")]

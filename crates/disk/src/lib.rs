@@ -4,7 +4,6 @@ mod directory;
 mod memory;
 
 use std::io;
-use std::ops::Range;
 use std::sync::mpsc;
 
 pub use directory::{DirectoryConfig, DirectoryDisk, LaneConfig};
@@ -21,11 +20,6 @@ pub trait FileSystem {
 
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
-
-    /// Starts to read `ranges` of the file into a cache, all at once and without waiting for them.
-    fn prefetch_ranges(&self, _name: &str, _ranges: &[Range<u64>]) -> io::Result<()> {
-        Ok(())
-    }
 
     /// Asks that the next reads of the file come from the disk, and not from a cache.
     fn evict_cached_file(&self, _name: &str) -> io::Result<()> {
@@ -63,9 +57,20 @@ pub enum Lane {
 
 pub type Job = Box<dyn FnOnce(&dyn FileSystem) + Send>;
 
+/// An open file, which any number of threads read at once.
+pub trait FileReader: Send + Sync {
+    /// Fills `bytes` from `offset` on, and blocks meanwhile. Fails if the file ends first.
+    fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+}
+
 pub trait Disk: Send {
     /// Gives blocking access, which the server uses only while it starts.
     fn get_file_system(&self) -> &dyn FileSystem;
+
+    /// Opens the file `name`, which `write_range` may create later. It must then not be replaced or removed.
+    fn open_reader(&self, _name: &str) -> io::Result<Box<dyn FileReader>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Runs `job` later. Jobs may complete in any order. The server must be polled after each one.
     fn submit_job(&self, lane: Lane, job: Job);

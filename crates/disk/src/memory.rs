@@ -1,13 +1,13 @@
 //! A deterministic in-memory disk with fault injection, for simulations.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::Rng;
 
-use super::{Disk, FileSystem, Job, Lane};
+use super::{Disk, FileReader, FileSystem, Job, Lane};
 
 /// A handle to a disk; clones share it. A job runs only when the owner of the simulation calls [`Self::run_job`].
 #[derive(Clone, Default)]
@@ -149,8 +149,23 @@ impl Disk for MemoryDisk {
         self
     }
 
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
+        Ok(Box::new(MemoryFile { disk: self.clone(), name: name.to_owned() }))
+    }
+
     fn submit_job(&self, _lane: Lane, job: Job) {
         self.lock_state().jobs.push(job);
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    name: String,
+}
+
+impl FileReader for MemoryFile {
+    fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.disk.read_file(&self.name, offset, bytes.len() as u64)?.as_slice().read_exact(bytes)
     }
 }
 

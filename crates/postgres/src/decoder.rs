@@ -10,16 +10,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use livejoin_writer::MutationId;
 use pg_walstream::{
-    ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData, format_lsn,
-    parse_keepalive_message,
+    ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, format_lsn, parse_keepalive_message,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Reload, Result, SourceError};
 use crate::event_trigger;
+use crate::row_change::RowChange;
 use crate::visibility::is_xid_before;
 
 pub(crate) const PROTOCOL_VERSION: u32 = 2;
@@ -49,16 +49,8 @@ pub(crate) struct TransactionId {
     pub subtransaction_xid: u32,
 }
 
-pub(crate) struct RowChange {
-    pub relation_id: u32,
-    /// Holds at least the old key. It is absent for an insert, and for an update that keeps the key.
-    pub old_tuple: Option<TupleData>,
-    pub new_tuple: Option<TupleData>,
-    pub is_insert: bool,
-}
-
 pub(crate) enum Change {
-    Row(Box<RowChange>),
+    Row(RowChange),
     Truncate {
         relation_ids: Vec<u32>,
     },
@@ -110,6 +102,7 @@ pub(crate) struct Decoder {
     proof: Option<Proof>,
     /// The transaction whose messages are arriving.
     current_xid: Option<u32>,
+    is_in_segment: bool,
     /// For each open transaction with row changes, the oldest subtransaction that has any.
     oldest_writer_xids: BTreeMap<u32, u32>,
     /// The open transactions that have a replication origin.
@@ -127,6 +120,7 @@ impl Decoder {
             parser: LogicalReplicationParser::with_protocol_version(PROTOCOL_VERSION),
             proof,
             current_xid: None,
+            is_in_segment: false,
             oldest_writer_xids: BTreeMap::new(),
             replicated_xids: BTreeSet::new(),
             mutation_ids: BTreeMap::new(),
@@ -134,23 +128,21 @@ impl Decoder {
         }
     }
 
-    pub fn decode_message(&mut self, bytes: Bytes) -> Result<Option<Event>> {
+    pub fn decode_message(&mut self, mut bytes: Bytes) -> Result<Option<Event>> {
         if bytes.first() == Some(&KEEPALIVE_TAG) {
             return self.handle_keepalive(parse_keepalive_message(&bytes)?.wal_end);
         }
-        let parsed = self.parser.parse_wal_message_bytes(bytes.slice(DATA_HEADER_BYTES.min(bytes.len())..))?;
-        let time_bytes = bytes.get(..DATA_HEADER_BYTES).and_then(<[u8]>::last_chunk);
-        self.send_time_us = time_bytes.copied().map_or(0, i64::from_be_bytes);
-        let is_insert = matches!(parsed.message, Message::Insert { .. });
-        let create_row_change = |relation_id, old_tuple, new_tuple| {
-            Change::Row(Box::new(RowChange { relation_id, old_tuple, new_tuple, is_insert }))
-        };
+        self.send_time_us = read_send_time_us(&bytes);
+        bytes.advance(DATA_HEADER_BYTES.min(bytes.len()));
+        if let Some(&tag @ (b'I' | b'U' | b'D')) = bytes.first() {
+            bytes.advance(1);
+            let subtransaction_xid = self.is_in_segment.then(|| bytes.try_get_u32().ok()).flatten();
+            let change = RowChange::parse(tag, bytes)
+                .ok_or_else(|| SourceError::Response(format!("a message with tag {} is malformed", char::from(tag))))?;
+            return self.handle_change(Change::Row(change), subtransaction_xid);
+        }
+        let parsed = self.parser.parse_wal_message_bytes(bytes)?;
         let change = match parsed.message {
-            Message::Insert { relation_id, tuple } => create_row_change(relation_id, None, Some(tuple)),
-            Message::Update { relation_id, old_tuple, new_tuple, .. } => {
-                create_row_change(relation_id, old_tuple, Some(new_tuple))
-            }
-            Message::Delete { relation_id, old_tuple, .. } => create_row_change(relation_id, Some(old_tuple), None),
             Message::Truncate { relation_ids, .. } => Change::Truncate { relation_ids },
             Message::Message { prefix, content, .. }
                 if prefix == event_trigger::MESSAGE_PREFIX && self.current_xid.is_some() =>
@@ -159,12 +151,17 @@ impl Decoder {
             }
             message => return self.handle_control_message(message),
         };
+        self.handle_change(change, parsed.xid)
+    }
+
+    /// `subtransaction_xid` is present within a segment.
+    fn handle_change(&mut self, change: Change, subtransaction_xid: Option<u32>) -> Result<Option<Event>> {
         let xid = self.get_current_xid()?;
         // The log already has the changes of the anchor. Segments of transactions that are still open can precede it.
         if self.proof.as_ref().is_some_and(|proof| proof.anchor.transaction_id == xid) {
             return Ok(None);
         }
-        let subtransaction_xid = parsed.xid.unwrap_or(xid);
+        let subtransaction_xid = subtransaction_xid.unwrap_or(xid);
         if !matches!(change, Change::Report(_)) {
             let oldest_xid = self.oldest_writer_xids.entry(xid).or_insert(subtransaction_xid);
             if is_xid_before(subtransaction_xid, *oldest_xid) {
@@ -180,12 +177,19 @@ impl Decoder {
 
     fn handle_control_message(&mut self, message: Message) -> Result<Option<Event>> {
         match message {
-            Message::Begin { xid, .. } | Message::StreamStart { xid, .. } => self.current_xid = Some(xid),
+            Message::Begin { xid, .. } => self.current_xid = Some(xid),
+            Message::StreamStart { xid, .. } => {
+                self.current_xid = Some(xid);
+                self.is_in_segment = true;
+            }
             Message::Origin { .. } => self.replicated_xids.extend(self.current_xid),
             Message::Message { flags, prefix, content, .. } if prefix == MUTATION_PREFIX => {
                 self.add_mutation_id(flags != 0, &content);
             }
-            Message::StreamStop => self.current_xid = None,
+            Message::StreamStop => {
+                self.current_xid = None;
+                self.is_in_segment = false;
+            }
             Message::Commit { commit_lsn: start_lsn, end_lsn, timestamp: time_us, .. } => {
                 let transaction_id = self.get_current_xid()?;
                 self.current_xid = None;
@@ -266,6 +270,13 @@ pub(crate) fn is_streamed_mutation_id(message: &[u8]) -> bool {
     // The tag, the transaction id, the flags and an LSN precede the prefix.
     let prefix = message.get(DATA_HEADER_BYTES + 14..).and_then(|rest| rest.split(|&byte| byte == 0).next());
     prefix == Some(MUTATION_PREFIX.as_bytes())
+}
+
+/// Returns when the server sent `message`, by its own clock, or 0 if it is malformed.
+pub(crate) fn read_send_time_us(message: &[u8]) -> i64 {
+    // A keepalive has one LSN before the time.
+    let offset = if message.first() == Some(&KEEPALIVE_TAG) { 9 } else { DATA_HEADER_BYTES - 8 };
+    message.get(offset..).and_then(<[u8]>::first_chunk).copied().map_or(0, i64::from_be_bytes)
 }
 
 /// Returns the tag of the `pgoutput` message in `message`, or `None` for a keepalive.

@@ -480,7 +480,12 @@ impl Replica {
         }
         let mut undo_log = self.undo_log.as_mut().filter(|_| is_undoable);
         for (batch_index, batch) in changes.chunks(RowStore::PREFETCH_ROW_COUNT).enumerate() {
-            self.store.prefetch_rows(batch.iter().map(|(stream, change)| RowAccess::new(*stream, change.key)));
+            let (start_index, prefetch_count) =
+                (batch_index * RowStore::PREFETCH_ROW_COUNT, self.store.get_prefetch_row_count());
+            if start_index.is_multiple_of(prefetch_count) {
+                let upcoming = changes[start_index..].iter().take(prefetch_count);
+                self.store.prefetch_rows(upcoming.map(|(stream, change)| RowAccess::new(*stream, change.key)));
+            }
             let compressed_batch = compression.as_ref().and_then(|it| it.take_batch(batch_index));
             for (index, &(stream, change)) in batch.iter().enumerate() {
                 let compressed_row = compressed_batch.and_then(|it| it.get_row(index));

@@ -149,7 +149,7 @@ fn keep_a_few_bytes_of_each_row_in_memory_and_read_two_blocks_for_it() {
     let (mut file, mut store) = TestFile::create_with_store();
     file.insert_rows(&mut store, 0..ROW_COUNT);
     let byte_count = store.count_allocated_bytes();
-    assert!(byte_count < CACHE_BYTES + 4 * ROW_COUNT as usize, "{byte_count}");
+    assert!(byte_count < CACHE_BYTES + 11 * ROW_COUNT as usize, "{byte_count}");
     assert!(file.file.get_read_count() < u64::from(ROW_COUNT) / 8, "{}", file.file.get_read_count());
 
     let read_count = file.file.get_read_count();

@@ -7,6 +7,7 @@ mod backfill;
 mod catalog_watcher;
 pub(crate) mod continuity;
 mod link;
+mod pacing;
 mod publication;
 mod refusal_timer;
 mod revert_guard;

@@ -1,4 +1,6 @@
 //! Reads the replication stream in batches, and reports the log's durable position back to PostgreSQL.
+//!
+//! The next batch is received, decoded and converted on this thread while the state machine applies the previous one.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,15 +14,21 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Session;
 use super::catalog_watcher::CatalogWatcher;
+use super::pacing::ReadPacer;
 use super::subtransactions::SubtransactionTracker;
 use crate::connection::Connection;
-use crate::decoder::{KEEPALIVE_TAG, PROTOCOL_VERSION, find_committed_xid};
-use crate::error::{Reload, Result};
+use crate::decoder::{Event, KEEPALIVE_TAG, PROTOCOL_VERSION, find_committed_xid, read_send_time_us};
+use crate::error::{Reload, Result, SourceError};
+use crate::event_reader::EventReader;
 use crate::source::{Ingest, Observation};
+use crate::tables::RowConverters;
 use crate::visibility::XidSnapshot;
 
 /// At this size a batch is applied at once. PostgreSQL then waits for the socket, and the WAL is the buffer.
-const BATCH_BYTES_TARGET: usize = 1 << 20;
+const BATCH_BYTES_TARGET: usize = 2 << 20;
+
+/// This much is converted at most before the thread attends to the batch that is being applied.
+const READ_BYTES_MAX: usize = 128 << 10;
 
 /// The minimum time before a batch that only advances the position.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
@@ -57,21 +65,31 @@ pub(super) enum StreamStart {
 
 #[derive(Default)]
 struct Batch {
+    /// Without keepalives.
     messages: Vec<Bytes>,
+    events: Vec<Result<Event>>,
     byte_count: usize,
-    has_data: bool,
+    has_keepalive: bool,
 }
 
 impl Batch {
-    fn add_message(&mut self, message: Bytes) {
-        let is_keepalive = |message: &Bytes| message.first() == Some(&KEEPALIVE_TAG);
-        if is_keepalive(&message) {
-            self.messages.pop_if(|previous| is_keepalive(previous));
+    fn add_message(&mut self, message: Bytes, reader: &mut EventReader) {
+        if message.first() == Some(&KEEPALIVE_TAG) {
+            self.has_keepalive = true;
         } else {
-            self.has_data = true;
             self.byte_count += message.len();
+            self.messages.push(message.clone());
         }
-        self.messages.push(message);
+        let event = reader.read_event(message);
+        if let Some(Ok(Event::Progress(lsn))) = event {
+            self.events
+                .pop_if(|previous| matches!(previous, Ok(Event::Progress(previous_lsn)) if *previous_lsn <= lsn));
+        }
+        self.events.extend(event);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.messages.is_empty() && !self.has_keepalive
     }
 
     fn is_full(&self) -> bool {
@@ -81,14 +99,14 @@ impl Batch {
 
 enum BatchOutcome {
     Suspended,
-    Applied { needs_commit: bool },
+    Applied { needs_commit: bool, converters: RowConverters },
 }
 
 fn apply_step<'a>(ingest: &mut Ingest<'a>, step: impl FnOnce(&mut Ingest<'a>) -> Result<()>) -> Result<BatchOutcome> {
     step(ingest)?;
     Ok(match ingest.has_suspended_batch() {
         true => BatchOutcome::Suspended,
-        false => BatchOutcome::Applied { needs_commit: ingest.needs_commit() },
+        false => BatchOutcome::Applied { needs_commit: ingest.needs_commit(), converters: ingest.list_converters() },
     })
 }
 
@@ -119,21 +137,41 @@ pub(super) async fn read_xid_snapshot(connection: &mut Connection) -> Result<Xid
 /// The replication connection while it streams.
 struct Stream<'a> {
     connection: &'a mut Connection,
+    reader: EventReader,
+    pacer: ReadPacer,
     batch: Batch,
+    /// Ends the session once the previous batch is applied.
+    receive_error: Option<SourceError>,
     /// 0 leaves the slot where it is.
     confirmed_lsn: u64,
 }
 
 impl Stream<'_> {
-    /// Waits for a message, and adds those that have arrived with it. Cancellation-safe.
+    /// Waits for the end of a pause and for a message, and adds those that have arrived with it. Cancellation-safe.
     async fn receive_messages(&mut self) -> Result<()> {
-        self.batch.add_message(self.connection.receive_copy_data().await?);
-        while !self.batch.is_full()
-            && let Some(message) = unconstrained(self.connection.receive_copy_data()).now_or_never()
-        {
-            self.batch.add_message(message?);
+        // A timer takes up to a millisecond even if it is due.
+        if Instant::now() < self.pacer.get_next_read_time() {
+            sleep_until(self.pacer.get_next_read_time()).await;
         }
-        Ok(())
+        let (mut message, mut byte_count) = (self.connection.receive_copy_data().await?, 0);
+        let received_at = Instant::now();
+        loop {
+            let send_time_us = read_send_time_us(&message);
+            byte_count += message.len();
+            self.batch.add_message(message, &mut self.reader);
+            let next_message = (byte_count < READ_BYTES_MAX)
+                .then(|| unconstrained(self.connection.receive_copy_data()).now_or_never());
+            match next_message.flatten() {
+                Some(next_message) => message = next_message?,
+                None => {
+                    // A keepalive alone must not delay the next commit.
+                    if !self.batch.messages.is_empty() {
+                        self.pacer.record_read(byte_count, send_time_us, received_at);
+                    }
+                    return Ok(());
+                }
+            }
+        }
     }
 
     /// Receives until the batch is due, or until `deadline`.
@@ -143,19 +181,17 @@ impl Stream<'_> {
         commit_interval: Duration,
         deadline: Instant,
     ) -> Result<()> {
-        while !self.batch.is_full() && !self.batch.has_data {
-            let progress_deadline = (!self.batch.messages.is_empty()).then(|| previous_batch_at + PROGRESS_INTERVAL);
-            let deadline = progress_deadline.map_or(deadline, |time| time.min(deadline));
-            match timeout_at(deadline, self.receive_messages()).await {
-                Ok(result) if Instant::now() < deadline => result?,
-                result => return result.unwrap_or(Ok(())),
+        self.receive_error.take().map_or(Ok(()), Err)?;
+        while !self.batch.is_full() {
+            let due_at = match (self.batch.messages.is_empty(), self.batch.has_keepalive) {
+                (false, _) => previous_batch_at + commit_interval,
+                (true, true) => deadline.min(previous_batch_at + PROGRESS_INTERVAL),
+                (true, false) => deadline,
+            };
+            if Instant::now() >= due_at {
+                break;
             }
-        }
-        // The socket buffers meanwhile, which saves a wake-up per message.
-        let due_at = previous_batch_at + commit_interval;
-        if !self.batch.is_full() && Instant::now() < due_at {
-            sleep_until(due_at).await;
-            self.receive_messages().now_or_never().transpose()?;
+            timeout_at(due_at, self.receive_messages()).await.unwrap_or(Ok(()))?;
         }
         Ok(())
     }
@@ -164,13 +200,23 @@ impl Stream<'_> {
         self.connection.send_status(self.confirmed_lsn).await
     }
 
-    /// Runs `future` without reading the stream, and keeps `wal_sender_timeout` from expiring.
+    /// Runs `future` while it fills the next batch, and keeps `wal_sender_timeout` from expiring.
     async fn run_with_heartbeats<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::pin!(future);
+        let mut status_at = Instant::now() + FEEDBACK_INTERVAL;
         loop {
-            match tokio::time::timeout(FEEDBACK_INTERVAL, &mut future).await {
-                Ok(result) => return result,
-                Err(_) => self.send_status().await?,
+            tokio::select! {
+                biased;
+                result = &mut future => return result,
+                () = sleep_until(status_at) => {
+                    self.send_status().await?;
+                    status_at = Instant::now() + FEEDBACK_INTERVAL;
+                }
+                result = self.receive_messages(), if !self.batch.is_full() && self.receive_error.is_none() => {
+                    self.receive_error = result.err();
+                    // Lets the runtime poll the sockets and timers of `future`.
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }
@@ -205,17 +251,24 @@ impl Session<'_> {
         // A session adds nothing to the log before its first commit, which a silent database would not provide.
         control.execute(MARKER_SQL).await?;
 
-        let mut stream = Stream { connection: replication, batch: Batch::default(), confirmed_lsn: 0 };
+        let mut stream = Stream {
+            connection: replication,
+            reader: link.call(|ingest| ingest.create_event_reader()).await?,
+            pacer: ReadPacer::new(config.commit_interval, Instant::now()),
+            batch: Batch::default(),
+            receive_error: None,
+            confirmed_lsn: 0,
+        };
         let mut subtransactions = SubtransactionTracker::default();
         let mut batch_at = Instant::now();
         let mut feedback_at = batch_at + FEEDBACK_INTERVAL;
         loop {
             stream.fill_batch(batch_at, config.commit_interval, feedback_at).await?;
             let now = Instant::now();
-            if !stream.batch.messages.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
+            if !stream.batch.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
                 batch_at = now;
                 let is_behind = stream.batch.is_full();
-                let messages = std::mem::take(&mut stream.batch).messages;
+                let Batch { messages, events, .. } = std::mem::take(&mut stream.batch);
                 let apply_batch = async {
                     let mut check = watcher.check_catalog(control, link, config).await?;
                     let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
@@ -229,19 +282,23 @@ impl Session<'_> {
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
                     let mut outcome =
-                        link.call(move |ingest| apply_step(ingest, |it| it.apply_messages(messages, check))).await??;
+                        link.call(move |ingest| apply_step(ingest, |it| it.apply_events(events, check))).await??;
                     loop {
                         match outcome {
                             BatchOutcome::Suspended => {
                                 link.wait_until(|ingest| ingest.can_continue_batch()).await?;
                                 outcome = link.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
                             }
-                            BatchOutcome::Applied { needs_commit } => return Ok(needs_commit),
+                            BatchOutcome::Applied { needs_commit, converters } => {
+                                return Ok((needs_commit, converters));
+                            }
                         }
                     }
                 };
+                let (needs_commit, converters) = stream.run_with_heartbeats(apply_batch).await?;
+                stream.reader.converters = converters;
                 // A stream that is behind has commits of its own.
-                if stream.run_with_heartbeats(apply_batch).await? && !is_behind {
+                if needs_commit && !is_behind {
                     control.execute(MARKER_SQL).await?;
                 }
             }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use livejoin_data::Schema;
 use livejoin_sql::ApplicationSource;
 use rand::Rng;
@@ -11,8 +10,9 @@ use rand::rngs::StdRng;
 use super::copies::{Backfills, TableCopy};
 use super::{ServerConnection, ServerState, SessionEvent};
 use crate::catalog::Catalog;
-use crate::decoder::Proof;
+use crate::decoder::{Event, Proof};
 use crate::error::{Reload, Result, SourceError};
+use crate::event_reader::EventReader;
 use crate::mapping::Mapping;
 use crate::session::TableStates;
 use crate::session::continuity::{Upstream, check_continuity};
@@ -57,7 +57,8 @@ struct Stream {
     /// `None` once new files have to be compiled.
     catalog_revision: Option<String>,
     /// Received in one step, and applied in the next.
-    batch: Vec<Bytes>,
+    reader: EventReader,
+    batch: Vec<Result<Event>>,
     backfills: Backfills,
 }
 
@@ -261,14 +262,21 @@ impl Step<'_, '_> {
         }
         self.connection.commit_marker();
         let catalog_revision = Some(self.connection.get_server_state().catalog_revision);
-        Ok(Phase::Streaming(Stream { catalog_revision, batch: Vec::new(), backfills: Backfills::default() }))
+        Ok(Phase::Streaming(Stream {
+            catalog_revision,
+            reader: self.ingest.create_event_reader(),
+            batch: Vec::new(),
+            backfills: Backfills::default(),
+        }))
     }
 
     fn follow_stream(&mut self, stream: &mut Stream) -> Result<()> {
         if !stream.batch.is_empty() || stream.catalog_revision.is_none() {
             self.apply_batch(stream)?;
         }
-        stream.batch = self.connection.receive_messages();
+        stream.batch = Vec::from_iter(
+            self.connection.receive_messages().into_iter().filter_map(|it| stream.reader.read_event(it)),
+        );
         if self.random.random_ratio(1, 2) {
             stream.backfills.run_step(self.ingest, self.connection, self.random)?;
         }
@@ -286,7 +294,9 @@ impl Step<'_, '_> {
             stream.catalog_revision = Some(catalog_revision);
         }
         let check = CatalogCheck { snapshot: snapshot_text.parse()?, ..CatalogCheck::default() };
-        self.ingest.apply_messages(std::mem::take(&mut stream.batch), check)?;
+        // As in a real session, the next batch is converted with what preceded this one.
+        stream.reader.converters = self.ingest.list_converters();
+        self.ingest.apply_events(std::mem::take(&mut stream.batch), check)?;
         while self.ingest.has_suspended_batch() && !self.ingest.has_router_overflowed() {
             self.ingest.continue_batch()?;
         }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use livejoin_cluster::Environment;
 use livejoin_data::Schema;
 use livejoin_progress::Version;
@@ -25,10 +24,11 @@ use super::step_size::StepSize;
 use super::ticks::TickTimer;
 use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof, TransactionId};
 use crate::error::{Reload, Result, SourceError};
+use crate::event_reader::EventReader;
 use crate::metrics::SourceMetrics;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
-use crate::tables::{CatalogCheck, Tables};
+use crate::tables::{CatalogCheck, RowConverters, Tables};
 
 /// The slot cannot pass the anchor, so a marker is requested once this much WAL of other tables has followed it.
 const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
@@ -44,7 +44,7 @@ const BATCH_OUTPUT_BYTES_MAX: usize = 8 << 20;
 
 const FETCH_ROW_COUNT_MAX: usize = 20_000;
 
-const LOOKAHEAD_EVENT_COUNT: usize = 128;
+const PREFETCH_EVENT_COUNT_MAX: usize = 2048;
 
 /// The rows that a commit writes or moves between two looks at the clock.
 const SLICE_ROW_COUNT: usize = 64;
@@ -78,11 +78,14 @@ pub(super) struct Active {
     pub fetch_size: StepSize,
     /// The bytes of staged or routed rows that one record gets.
     staging_size: StepSize,
+    /// The events whose rows are read at once.
+    prefetch_size: StepSize,
 }
 
 /// The state of one replication session.
 pub(super) struct Stream {
-    decoder: Decoder,
+    /// Until the session takes it.
+    proof: Option<Proof>,
     pub tables: Tables,
     /// Set until the first commit, which proves that the server has the log's history.
     pending_server: Option<ServerIdentity>,
@@ -103,11 +106,11 @@ pub(crate) struct FollowedServer {
     pub head_lsn: u64,
 }
 
-/// The messages that one record covers at least.
+/// The events that one record covers at least.
 struct Batch {
-    messages: std::vec::IntoIter<Bytes>,
-    /// Decoded ahead of their turn, so that their rows can be prefetched. They precede `messages`.
-    events: VecDeque<Result<Event>>,
+    events: std::vec::IntoIter<Result<Event>>,
+    /// The number of `events` whose rows have been prefetched.
+    cached_event_count: usize,
     old_version: Version,
     old_anchor: Option<Commit>,
     progress_lsn: u64,
@@ -170,6 +173,7 @@ impl Active {
             tick_timer: TickTimer::default(),
             fetch_size: StepSize::new(FETCH_ROW_COUNT_MAX),
             staging_size: StepSize::new(RECORD_STAGED_BYTES_TARGET),
+            prefetch_size: StepSize::new(PREFETCH_EVENT_COUNT_MAX),
         }
     }
 
@@ -329,7 +333,7 @@ impl Ingest<'_> {
         }
         let (revisions, bytes_max) = (&self.active.origin.revisions, self.config.transaction_bytes_max);
         self.active.stream = Some(Stream {
-            decoder: Decoder::new(proof),
+            proof,
             tables: Tables::new(self.replica, mappings, revisions, bytes_max),
             pending_server: Some(server),
             pending_anchors: VecDeque::new(),
@@ -413,16 +417,25 @@ impl Ingest<'_> {
         }
     }
 
-    /// Adds the commits that `messages` complete to the log, together with the checkpoint. `check` and the newest
-    /// sources must have been read from PostgreSQL after `messages`.
+    /// Must be called once, after `start_stream`.
+    pub fn create_event_reader(&mut self) -> EventReader {
+        EventReader::new(Decoder::new(self.active.get_stream_mut().proof.take()))
+    }
+
+    pub fn list_converters(&mut self) -> RowConverters {
+        self.active.get_stream_mut().tables.list_converters()
+    }
+
+    /// Adds the commits that `events` complete to the log, together with the checkpoint. `check` and the newest
+    /// sources must have been read from PostgreSQL after their messages.
     ///
     /// While `has_suspended_batch` holds, the caller then calls `continue_batch`, and changes no live table otherwise.
-    pub fn apply_messages(&mut self, messages: Vec<Bytes>, check: CatalogCheck) -> Result<()> {
+    pub fn apply_events(&mut self, events: Vec<Result<Event>>, check: CatalogCheck) -> Result<()> {
         let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
         self.active.get_stream_mut().tables.apply_check(self.replica, check);
         self.apply_batch(Batch {
-            messages: messages.into_iter(),
-            events: VecDeque::new(),
+            events: events.into_iter(),
+            cached_event_count: 0,
             old_version,
             old_anchor,
             progress_lsn: 0,
@@ -495,17 +508,19 @@ impl Ingest<'_> {
     }
 
     fn take_event(&mut self, batch: &mut Batch) -> Option<Result<Event>> {
-        if batch.events.is_empty() {
-            let Stream { decoder, tables, .. } = self.active.get_stream_mut();
-            let events = batch.messages.by_ref().filter_map(|message| decoder.decode_message(message).transpose());
-            batch.events.extend(events.take(LOOKAHEAD_EVENT_COUNT));
-            let row_changes = batch.events.iter().filter_map(|event| match event {
-                Ok(Event::Change(_, Change::Row(change))) => Some(&**change),
+        if batch.cached_event_count == 0 {
+            let started_at = self.environment.get_time();
+            batch.cached_event_count = self.active.prefetch_size.get_size();
+            let events = batch.events.as_slice().iter().take(batch.cached_event_count);
+            let row_changes = events.filter_map(|event| match event {
+                Ok(Event::Change(_, Change::Row(change))) => Some(change),
                 _ => None,
             });
-            tables.prefetch_rows(self.replica, row_changes);
+            self.active.get_stream_mut().tables.prefetch_rows(self.replica, row_changes);
+            self.active.prefetch_size.record_step(self.environment.get_time() - started_at);
         }
-        batch.events.pop_front()
+        batch.cached_event_count -= 1;
+        batch.events.next()
     }
 
     fn apply_event(&mut self, event: Event, progress_lsn: &mut u64) -> Result<()> {

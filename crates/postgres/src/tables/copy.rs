@@ -7,24 +7,25 @@
 //! An `Err` names why the rows can no longer be made exact. The owner then discards the copy.
 
 use std::borrow::Cow;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, Change, Row, StreamId, TableId};
 use livejoin_writer::{LogWriter, PartitionedRow, Replica, RowAccess, RowStore, TableStage};
 use pg_walstream::ColumnInfo;
-use rustc_hash::FxHashMap;
 
 use super::backfill::{Backfill, CopySnapshot};
 use super::contention::KeyContention;
-use super::layout::TupleLayout;
+use super::converter::{ConvertedChange, ConvertedRow, RowConverter, RowConverters, has_unchanged_cell};
 use super::membership::{NewAttachments, UnconfirmedPartitions};
 use super::writes::{ROW_OVERHEAD_BYTES, TableWrites, Write};
-use crate::decoder::{Commit, RowChange, TransactionId};
+use crate::decoder::{Commit, TransactionId};
 use crate::event_trigger::RelationReport;
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
-use crate::rows::{Cell, STALE_VALUE_CAUSE};
+use crate::row_change::RowChange;
+use crate::rows::STALE_VALUE_CAUSE;
 use crate::visibility::XidSnapshot;
 
 /// A transaction that changes more rows of one table is staged. Otherwise it is one record for the engines.
@@ -63,7 +64,7 @@ pub(super) struct TableCopy {
     unconfirmed_partitions: UnconfirmedPartitions,
     /// By the id of the open transaction.
     new_attachments: BTreeMap<u32, NewAttachments>,
-    layouts: FxHashMap<u32, TupleLayout>,
+    pub converters: RowConverters,
     /// By the id of the open transaction.
     buffers: BTreeMap<u32, TableWrites>,
     /// The writes of the newest commit that the replica and the log still lack.
@@ -93,7 +94,7 @@ impl TableCopy {
             revision: Arc::new(revision),
             unconfirmed_partitions: UnconfirmedPartitions::default(),
             new_attachments: BTreeMap::new(),
-            layouts: FxHashMap::default(),
+            converters: RowConverters::default(),
             buffers: BTreeMap::new(),
             committed_writes: Default::default(),
             spilled_writes: Vec::new(),
@@ -185,12 +186,8 @@ impl TableCopy {
         }
         self.revision = Arc::new(revision);
         self.mapping = mapping.clone();
-        self.layouts.clear();
+        self.converters.clear();
         Ok(())
-    }
-
-    pub fn forget_layout(&mut self, relation_id: u32) {
-        self.layouts.remove(&relation_id);
     }
 
     /// `snapshot` is that of the newest catalog check.
@@ -227,43 +224,63 @@ impl TableCopy {
         Ok(!is_known)
     }
 
-    /// Returns the key whose row `change` is likely to replace. The layout may be missing or outdated.
-    pub fn predict_key(&self, change: &RowChange, arena: &Bump) -> Option<Vec<u8>> {
-        let tuple = change.old_tuple.as_ref().or(change.new_tuple.as_ref())?;
-        let cells = &*arena.alloc_slice_fill_iter(self.layouts.get(&change.relation_id)?.list_cells(tuple, None));
-        self.mapping.encode_key(|index| cells[index], arena).ok()
-    }
-
+    /// Takes `change.converted`, if it is from this copy's converter.
     pub fn apply_row_change(
         &mut self,
         replica: &mut Replica,
         writer: TransactionId,
-        change: &RowChange,
+        change: &mut RowChange,
         columns: &[ColumnInfo],
         arena: &Bump,
     ) -> Result<(), String> {
         if self.is_copied(writer.xid) {
             return Ok(());
         }
-        let RowChange { relation_id, old_tuple, new_tuple, is_insert } = change;
-        if !self.layouts.contains_key(relation_id) {
-            self.layouts.insert(*relation_id, TupleLayout::build(&self.mapping, *relation_id, columns)?);
-        }
-        let (mapping, layout) = (self.mapping.clone(), &self.layouts[relation_id]);
-        let list_cells = |tuple| &*arena.alloc_slice_fill_iter(layout.list_cells(tuple, old_tuple.as_ref()));
-        let encode_key = |cells: &[Cell<'_>]| mapping.encode_key(|index| cells[index], arena);
-        let old_key = old_tuple.as_ref().map(|tuple| encode_key(list_cells(tuple))).transpose()?;
-        let Some(cells) = new_tuple.as_ref().map(list_cells) else {
-            self.write_row(replica, writer, old_key.expect("a delete has the old key"), None);
-            self.limit_buffer(replica, writer.xid);
-            return Ok(());
+        let converter = match self.converters.entry(change.relation_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(RowConverter::build(&self.mapping, change.relation_id, columns)?.into())
+            }
         };
+        let converted =
+            match change.converted.take_if(|it| converter.has_converted(it) && !self.revision.has_stale_values) {
+                Some(packed) => Some(packed.unpack()),
+                None => self.convert_change(replica, writer.xid, change, arena)?,
+            };
+        let Some(ConvertedChange { removed_key, new_row }) = converted else { return Ok(()) };
+        if let Some(ConvertedRow { key, row, null_columns }) = &new_row {
+            self.check_nulls(null_columns)?;
+            self.has_first_unreadable_value |= self.revision.record_unreadable_values(&self.mapping, row)?;
+            if change.is_insert || removed_key.is_some() {
+                self.inspect_new_key(replica.get_store(), writer.xid, key)?;
+            }
+        }
+        if let Some(key) = removed_key {
+            self.write_row(replica, writer, key, None);
+        }
+        if let Some(ConvertedRow { key, row, .. }) = new_row {
+            self.write_row(replica, writer, key, Some(row));
+        }
+        self.limit_buffer(replica, writer.xid);
+        Ok(())
+    }
 
+    /// Converts `change` with the row that it replaces. Returns `None` if the backfill has yet to deliver that row, and
+    /// has got the change as a patch.
+    fn convert_change(
+        &mut self,
+        replica: &mut Replica,
+        xid: u32,
+        change: &RowChange,
+        arena: &Bump,
+    ) -> Result<Option<ConvertedChange>, String> {
+        let converter = &self.converters[&change.relation_id];
+        let cells = change.get_new_tuple().map(|tuple| converter.list_cells(change, tuple, arena));
+        let has_unchanged_cell = cells.is_some_and(has_unchanged_cell);
         let mut old_row = None;
-        let has_unchanged_cell = cells.iter().any(|cell| matches!(cell, Cell::Unchanged));
-        if has_unchanged_cell || self.revision.has_stale_values {
-            let old_key = old_key.clone().map_or_else(|| encode_key(cells), Ok)?;
-            old_row = match self.buffers.get(&writer.xid) {
+        if let Some(cells) = cells.filter(|_| has_unchanged_cell || self.revision.has_stale_values) {
+            let old_key = converter.encode_old_key(change, arena)?;
+            old_row = match self.buffers.get(&xid) {
                 Some(writes) => writes.get_row(replica.get_store(), self.id, &old_key),
                 None => replica.get_store().get_row(self.id, &old_key).map(|stored| stored.row),
             };
@@ -272,38 +289,29 @@ impl TableCopy {
                 && let (Some(backfill @ Backfill { is_copied: false, .. }), Some(stage)) =
                     (&mut self.backfill, &mut self.stage)
             {
-                let new_key = encode_key(cells)?;
+                let new_key = converter.encode_key(cells, arena)?;
                 if new_key != old_key {
                     self.contention
                         .contending_xids
-                        .extend(replica.get_store().find_row(self.id, &new_key).map(|_| writer.xid));
-                    self.contention.add_unverified_key(writer.xid, &new_key);
+                        .extend(replica.get_store().find_row(self.id, &new_key).map(|_| xid));
+                    self.contention.add_unverified_key(xid, &new_key);
                 }
-                [&old_key, &new_key].into_iter().for_each(|key| self.contention.record_write(writer.xid, key));
+                [&old_key, &new_key].into_iter().for_each(|key| self.contention.record_write(xid, key));
                 stage.write_row(replica, &old_key, None);
                 stage.write_row(replica, &new_key, None);
                 backfill.add_patch(&old_key, new_key, cells);
-                self.spilled_xids.insert(writer.xid);
-                return Ok(());
+                self.spilled_xids.insert(xid);
+                return Ok(None);
             }
         }
-        let row = mapping.encode_row(|index| cells[index], old_row.as_deref().map(Row::new), arena)?;
-        self.check_nulls(cells)?;
-        if let Some(old_row) = old_row.filter(|_| self.revision.has_stale_values) {
-            mapping.check_stale_values(Row::new(&old_row), Row::new(&row), has_unchanged_cell)?;
+        let old_row = old_row.as_deref().map(Row::new);
+        let converted = converter.convert_change(change, cells, old_row, arena)?;
+        if let Some((old_row, new_row)) =
+            old_row.zip(converted.new_row.as_ref()).filter(|_| self.revision.has_stale_values)
+        {
+            self.mapping.check_stale_values(old_row, Row::new(&new_row.row), has_unchanged_cell)?;
         }
-        self.has_first_unreadable_value |= self.revision.record_unreadable_values(&mapping, &row)?;
-        let new_key = mapping.extract_key(&row);
-        let replaced_key = old_key.filter(|old_key| *old_key != new_key);
-        if *is_insert || replaced_key.is_some() {
-            self.inspect_new_key(replica.get_store(), writer.xid, &new_key)?;
-        }
-        if let Some(old_key) = replaced_key {
-            self.write_row(replica, writer, old_key, None);
-        }
-        self.write_row(replica, writer, new_key, Some(row));
-        self.limit_buffer(replica, writer.xid);
-        Ok(())
+        Ok(Some(converted))
     }
 
     /// Must precede the write by which the transaction `xid` adds `key`.
@@ -340,10 +348,13 @@ impl TableCopy {
     }
 
     /// Plans rely on `NOT NULL`, which may have been dropped and set again between two catalog checks.
-    fn check_nulls(&self, cells: &[Cell<'_>]) -> Result<(), String> {
-        let mut columns = self.mapping.copied_columns.iter().zip(cells);
-        match columns.find(|(index, cell)| matches!(cell, Cell::Null) && !self.revision.columns[index].is_nullable) {
-            Some((&index, _)) => Err(format!("column \"{}\" had a NULL", self.mapping.table.columns[index].name)),
+    fn check_nulls(&self, null_columns: &[u16]) -> Result<(), String> {
+        match null_columns
+            .iter()
+            .map(|&index| usize::from(index))
+            .find(|index| !self.revision.columns[index].is_nullable)
+        {
+            Some(index) => Err(format!("column \"{}\" had a NULL", self.mapping.table.columns[index].name)),
             None => Ok(()),
         }
     }

@@ -1,9 +1,11 @@
 //! Finds a table's copied columns in the tuples of one relation.
 
-use pg_walstream::{ColumnInfo, TupleData};
+use pg_walstream::ColumnInfo;
+use smallvec::SmallVec;
 
 use crate::catalog::CatalogType;
 use crate::mapping::TableMapping;
+use crate::row_change::Tuple;
 use crate::rows::Cell;
 
 /// `FirstGenbkiObjectId`. No domain has a lower id.
@@ -49,16 +51,16 @@ impl TupleLayout {
     /// Returns the copied cells of `tuple`. A TOAST value that it omits is taken from `old_tuple`, if that has it.
     pub fn list_cells<'a>(
         &self,
-        tuple: &'a TupleData,
-        old_tuple: Option<&'a TupleData>,
+        tuple: Tuple<'a>,
+        old_tuple: Option<Tuple<'a>>,
     ) -> impl ExactSizeIterator<Item = Cell<'a>> {
-        self.0.iter().map(move |&index| match tuple.get_column(index) {
-            Some(column) if column.is_text() => Cell::Text(column.as_bytes()),
-            Some(column) if column.is_unchanged() => {
-                let old_column = old_tuple.and_then(|tuple| tuple.get_column(index)).filter(|column| column.is_text());
-                old_column.map_or(Cell::Unchanged, |column| Cell::Text(column.as_bytes()))
+        let cells = SmallVec::<[_; 16]>::from_iter(tuple);
+        self.0.iter().map(move |&index| match cells.get(index) {
+            Some(Cell::Unchanged) => {
+                let old_cell = old_tuple.and_then(|mut tuple| tuple.nth(index));
+                old_cell.filter(|cell| matches!(cell, Cell::Text(_))).unwrap_or(Cell::Unchanged)
             }
-            _ => Cell::Null,
+            cell => cell.copied().unwrap_or(Cell::Null),
         })
     }
 }

@@ -9,6 +9,7 @@
 
 mod backfill;
 mod contention;
+mod converter;
 mod copy;
 mod layout;
 mod membership;
@@ -19,18 +20,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, TableId};
-use livejoin_writer::{LogWriter, Replica, RowAccess};
+use livejoin_writer::{LogWriter, Replica, RowAccess, UpcomingChange};
 use pg_walstream::ColumnInfo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::backfill::CopySnapshot;
+pub(crate) use self::converter::{PackedChange, RowConverters};
 pub(crate) use self::copy::CopiedRow;
 use self::copy::TableCopy;
 pub(crate) use self::switch::TableIds;
-use crate::decoder::{Change, Commit, RowChange, TransactionId};
+use crate::decoder::{Change, Commit, TransactionId};
 use crate::event_trigger::parse_reports;
 use crate::mapping::{Mapping, TableMapping};
 use crate::revision::TableRevision;
+use crate::row_change::RowChange;
 use crate::visibility::XidSnapshot;
 
 /// The applications of a session, compiled against one state of the catalog.
@@ -303,21 +306,40 @@ impl Tables {
     }
 
     pub fn describe_relation(&mut self, relation_id: u32, columns: Vec<ColumnInfo>) {
-        self.copies.iter_mut().for_each(|copy| copy.forget_layout(relation_id));
+        self.copies.iter_mut().for_each(|copy| _ = copy.converters.remove(&relation_id));
         self.relation_columns.insert(relation_id, columns);
     }
 
-    /// Lets the reads of the rows that `changes` replace overlap. It has no other effect.
+    /// Returns for each relation the converter of one of its copies.
+    pub fn list_converters(&self) -> RowConverters {
+        let converters = self.copies.iter().rev().flat_map(|copy| &copy.converters);
+        converters.map(|(relation_id, converter)| (*relation_id, converter.clone())).collect()
+    }
+
+    /// Prefetches the rows that applying and routing `changes` will read. It has no other effect, so a key may be outdated.
     pub fn prefetch_rows<'a>(&mut self, replica: &Replica, changes: impl Iterator<Item = &'a RowChange>) {
         self.arena.reset();
-        let mut keys = Vec::new();
+        let mut upcoming = Vec::new();
         for change in changes {
             for copy in self.routes.get(&change.relation_id).into_iter().flatten().map(|&index| &self.copies[index]) {
-                keys.extend(copy.predict_key(change, &self.arena).map(|key| (copy.id, key)));
+                let mut add_key =
+                    |key, inserted_row| upcoming.push(UpcomingChange { table: copy.id, key, inserted_row });
+                if let Some(packed) = &change.converted {
+                    packed.get_removed_key().into_iter().for_each(|key| add_key(key, None));
+                    packed
+                        .get_new_row()
+                        .into_iter()
+                        .for_each(|(key, row)| add_key(key, change.is_insert.then_some(row)));
+                } else if let Some(converter) = copy.converters.get(&change.relation_id)
+                    && let Ok(key) = converter.encode_old_key(change, &self.arena)
+                {
+                    add_key(self.arena.alloc_slice_copy(&key), None);
+                }
             }
         }
-        let accesses = keys.iter().map(|(table, key)| RowAccess { table: *table, key, insert_partition: None });
+        let accesses = upcoming.iter().map(|it| RowAccess { table: it.table, key: it.key, insert_partition: None });
         replica.get_store().prefetch_rows(accesses);
+        replica.get_router().prefetch_lookups(replica.get_store(), upcoming.into_iter());
     }
 
     /// `continue_writes` must follow until it returns `None`.
@@ -327,13 +349,14 @@ impl Tables {
         }
         let changed_ids = self.transactions.open_relation_ids.entry(writer.xid).or_default();
         match change {
-            Change::Row(change) => {
+            Change::Row(mut change) => {
                 changed_ids.insert(change.relation_id);
                 self.arena.reset();
                 let columns = self.relation_columns.get(&change.relation_id).map_or(&[][..], Vec::as_slice);
                 let mut failures = Vec::new();
                 for &index in self.routes.get(&change.relation_id).into_iter().flatten() {
-                    let result = self.copies[index].apply_row_change(replica, writer, &change, columns, &self.arena);
+                    let result =
+                        self.copies[index].apply_row_change(replica, writer, &mut change, columns, &self.arena);
                     failures.extend(result.err().map(|cause| (index, cause)));
                 }
                 failures.into_iter().rev().for_each(|(index, cause)| self.discard_copy(replica, index, cause));

@@ -8,9 +8,13 @@ use std::collections::BTreeMap;
 use livejoin_data::{Change, Routing, Schema, StreamId, TableId};
 
 use super::output::Step;
+use super::prefetch::{Prefetcher, UpcomingChange};
 use super::references::References;
 use crate::RowStore;
-use crate::store::RowId;
+use crate::store::{KeyedRow, RowId};
+
+/// Decides how many rows are prefetched for the rest of a step.
+const ROW_BYTES_ESTIMATE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Backfill {
@@ -77,6 +81,7 @@ impl Backfills {
         &mut self,
         step: &mut Step<'_, impl FnMut(StreamId, Change<'_>)>,
         references: &mut References,
+        prefetcher: &Prefetcher,
         bytes_target: usize,
     ) {
         let (graph, store) = (step.graph, step.rows.store);
@@ -84,15 +89,19 @@ impl Backfills {
         for (id, backfill) in &mut self.0 {
             let Some((node, output)) = graph.find_output(*id).filter(|(_, it)| !it.is_deferred) else { continue };
             let table = graph.nodes[node].route.table;
+            let mut upcoming_rows = Vec::new().into_iter();
             while let Backfill::Visiting { next_row } = *backfill
                 && byte_count < bytes_target
             {
-                let Some(row_id) = store.find_row_from(table, next_row) else {
+                if upcoming_rows.len() == 0 {
+                    upcoming_rows =
+                        read_rows(store, prefetcher, table, next_row, bytes_target - byte_count).into_iter();
+                }
+                let Some((row_id, source)) = upcoming_rows.next() else {
                     *backfill = Backfill::Finished;
                     break;
                 };
                 *backfill = Backfill::Visiting { next_row: RowId(row_id.0 + 1) };
-                let source = store.get_row_by_id(table, row_id);
                 let partitions = references.list_partitions(graph, node, &source.row, &mut step.rows);
                 if graph.nodes[node].has_fan_out {
                     references.budgets.debit_backfill(node, partitions.len());
@@ -104,4 +113,27 @@ impl Backfills {
             }
         }
     }
+}
+
+/// Returns the next rows of `table` from `start` on, about `bytes_target` at most, and prefetches their routes.
+fn read_rows<'a>(
+    store: &'a RowStore,
+    prefetcher: &Prefetcher,
+    table: TableId,
+    start: RowId,
+    bytes_target: usize,
+) -> Vec<(RowId, KeyedRow<'a>)> {
+    let row_count_max = bytes_target.div_ceil(ROW_BYTES_ESTIMATE).min(store.get_prefetch_row_count());
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    for id in store.prefetch_rows_from(table, start, row_count_max) {
+        let source = store.get_row_by_id(table, id);
+        byte_count += source.row.len();
+        rows.push((id, source));
+        if byte_count >= bytes_target {
+            break;
+        }
+    }
+    let changes = rows.iter().map(|(_, it)| UpcomingChange { table, key: &it.key, inserted_row: Some(&it.row) });
+    prefetcher.prefetch_lookups(store, changes);
+    rows
 }

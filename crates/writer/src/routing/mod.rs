@@ -377,7 +377,7 @@ impl Router {
         self.output.set_position(position);
         let rows = RowSource { store, images: &self.images, key: &mut self.key };
         let mut step = Step { graph: &self.graph, rows, output: &mut self.output, add_change: &mut add_change };
-        self.backfills.visit_rows(&mut step, &mut self.fan_out.references, bytes_target);
+        self.backfills.visit_rows(&mut step, &mut self.fan_out.references, &self.prefetcher, bytes_target);
         self.reject_exhausted_routes(store);
     }
 }

@@ -53,6 +53,12 @@ impl ChildIndex {
         Some((lists, self.hash_key(parent_key)))
     }
 
+    /// Returns the set with the hash of `parent_key`, if the index is on disk.
+    pub fn find_set(&self, parent_key: &[u8]) -> Option<(&RowSet, u32)> {
+        let Children::Disk(set) = &self.children else { return None };
+        Some((set, self.hash_key(parent_key)))
+    }
+
     pub fn find_first_row(&self, parent_key: &[u8]) -> Option<RowId> {
         match &self.children {
             Children::Memory(lists) => lists.find_head(self.hash_key(parent_key)),

@@ -78,6 +78,10 @@ impl RowStore {
         for table in self.tables.values_mut() {
             let mut indexes = std::mem::take(&mut table.child_indexes);
             for index in &mut indexes {
+                if let Some((start, rows)) = index.first_unindexed_row.zip(table.get_disk_rows()) {
+                    let ids = table.slots.iterate_rows_from(start).take(row_count_max);
+                    rows.get_file().load_records(ids.map(|id| (rows, id)).collect());
+                }
                 while let Some(start) = index.first_unindexed_row.filter(|_| row_count_max > 0) {
                     let id = table.slots.find_row_from(start);
                     index.first_unindexed_row = id.map(|id| RowId(id.0 + 1));
@@ -98,6 +102,20 @@ impl RowStore {
 
     /// As `prefetch_rows`, for the start of each list.
     pub(crate) fn prefetch_children<'a>(&'a self, accesses: impl Iterator<Item = ChildAccess<'a>>) {
+        if let Some(file) = self.get_file() {
+            let find_lookup = |access: ChildAccess<'a>| {
+                let lookup = self.find_child_index(access.table, access.columns)?.find_set(access.parent_key)?;
+                Some((&self.tables[&access.table], lookup))
+            };
+            let (tables, lookups): (Vec<_>, Vec<_>) =
+                accesses.filter(|it| it.reads_rows).filter_map(find_lookup).unzip();
+            let results = file.load_first_rows(&lookups);
+            let ids = tables
+                .into_iter()
+                .zip(&results)
+                .flat_map(|(table, rows)| rows.get_ids().iter().map(move |id| (table, *id)));
+            return Self::prefetch_records(file, ids);
+        }
         let find_lists = |access: ChildAccess<'a>| {
             let (lists, hash) = self.find_child_index(access.table, access.columns)?.find_lists(access.parent_key)?;
             lists.prefetch_head(hash);
@@ -132,9 +150,12 @@ impl RowStore {
         })
     }
 
-    /// Returns the lowest id of a row of `table` that is at least `start`.
-    pub(crate) fn find_row_from(&self, table: TableId, start: RowId) -> Option<RowId> {
-        self.tables.get(&table)?.slots.find_row_from(start)
+    /// Returns the ids of up to `row_count_max` rows of `table` from `start` on, and loads those rows from the disk.
+    pub(crate) fn prefetch_rows_from(&self, table: TableId, start: RowId, row_count_max: usize) -> Vec<RowId> {
+        let Some(table) = self.tables.get(&table) else { return Vec::new() };
+        let ids = Vec::from_iter(table.slots.iterate_rows_from(start).take(row_count_max));
+        self.get_file().into_iter().for_each(|file| Self::prefetch_records(file, ids.iter().map(|id| (table, *id))));
+        ids
     }
 
     /// Requires that the row exists.

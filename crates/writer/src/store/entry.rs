@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use integer_encoding::VarInt;
 
-use super::disk::Block;
+use super::disk::Record;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
@@ -35,6 +35,13 @@ impl<'a> Entry<'a> {
         row[..self.row.len()].copy_from_slice(self.row);
     }
 
+    /// Returns the length that the header at the start of `bytes` states, which may be corrupt.
+    pub(super) fn read_encoded_length(bytes: &[u8]) -> Option<usize> {
+        let (first, first_bytes) = usize::decode_var(bytes)?;
+        let (row_length, second_bytes) = usize::decode_var(&bytes[first_bytes..])?;
+        (first / 2 + first_bytes + second_bytes).checked_add(row_length)
+    }
+
     #[inline]
     pub(super) fn decode_from(block: &'a [u8]) -> Self {
         let (first, remainder) = decode_length(block);
@@ -56,9 +63,10 @@ fn decode_length(bytes: &[u8]) -> (usize, &[u8]) {
 }
 
 /// Keeps a stored entry readable.
+#[expect(clippy::large_enum_variant, reason = "it lives on the stack, and saves an allocation per lookup")]
 pub(super) enum EntryHandle<'a> {
     InMemory(Entry<'a>),
-    InBlock { block: Block, offset: usize },
+    InRecord { record: Record, offset: usize },
 }
 
 impl<'a> EntryHandle<'a> {
@@ -66,16 +74,16 @@ impl<'a> EntryHandle<'a> {
     pub fn get_entry(&self) -> Entry<'_> {
         match self {
             Self::InMemory(entry) => *entry,
-            Self::InBlock { block, offset } => Entry::decode_from(&block[*offset..]),
+            Self::InRecord { record, offset } => Entry::decode_from(&record[*offset..]),
         }
     }
 
-    /// Returns the result of `get_bytes`, which is copied if it borrows from a block.
+    /// Returns the result of `get_bytes`, which is copied if it borrows from a record.
     #[inline]
     pub fn map_entry(&self, get_bytes: impl FnOnce(Entry<'_>) -> Cow<'_, [u8]>) -> Cow<'a, [u8]> {
         match self {
             Self::InMemory(entry) => get_bytes(*entry),
-            Self::InBlock { .. } => get_bytes(self.get_entry()).into_owned().into(),
+            Self::InRecord { .. } => get_bytes(self.get_entry()).into_owned().into(),
         }
     }
 

@@ -68,6 +68,9 @@ impl RowStore {
     /// A good number of accesses for one call of `prefetch_rows`.
     pub const PREFETCH_ROW_COUNT: usize = 64;
 
+    /// The same for a store on disk, whose reads run on several threads. That many rows fit the default cache.
+    const DISK_PREFETCH_ROW_COUNT: usize = 1024;
+
     /// Creates a store without tables. `seed` keys the hashes of primary keys.
     pub fn new(seed: u64) -> Self {
         Self { seed, tables: BTreeMap::new(), codec: Arc::default(), medium: Medium::Memory(None) }
@@ -148,17 +151,23 @@ impl RowStore {
         Some((table, table.find_location(table.hash_key(key), key, None)?))
     }
 
-    /// Loads the memory or the blocks that `accesses` will need into a cache. It has no other effect.
+    /// Loads the memory or the rows that `accesses` will need into a cache. It has no other effect.
     ///
     /// An access is a chain of four dependent cache misses. Each pass here takes one step for all keys, so that the
     /// misses of different keys overlap.
     pub fn prefetch_rows<'a>(&self, accesses: impl Iterator<Item = RowAccess<'a>>) {
         if let Some(file) = self.get_file() {
-            let find_key = |access: RowAccess<'_>| {
+            let find_lookup = |access: RowAccess<'_>| {
                 let table = self.tables.get(&access.table)?;
-                Some((table.get_disk_rows()?, table.hash_key(access.key)))
+                Some((table, (table.get_disk_rows()?.get_index(), table.hash_key(access.key).get_short_hash())))
             };
-            return file.prefetch_rows(&Vec::from_iter(accesses.filter_map(find_key)));
+            let (tables, lookups): (Vec<_>, Vec<_>) = accesses.filter_map(find_lookup).unzip();
+            let results = file.load_first_rows(&lookups);
+            let ids = tables
+                .into_iter()
+                .zip(&results)
+                .flat_map(|(table, rows)| rows.get_ids().iter().map(move |id| (table, *id)));
+            return Self::prefetch_records(file, ids);
         }
         let mut prefetches = Vec::with_capacity(Self::PREFETCH_ROW_COUNT);
         accesses.for_each(|RowAccess { table, key, insert_partition }| {
@@ -168,6 +177,20 @@ impl RowStore {
         prefetches.iter_mut().for_each(Prefetch::request_page);
         prefetches.iter_mut().for_each(Prefetch::request_slab);
         prefetches.iter_mut().for_each(Prefetch::request_entry);
+    }
+
+    /// Returns a good number of accesses for one call of `prefetch_rows`. It is a multiple of `PREFETCH_ROW_COUNT`.
+    pub fn get_prefetch_row_count(&self) -> usize {
+        if self.get_file().is_some() { Self::DISK_PREFETCH_ROW_COUNT } else { Self::PREFETCH_ROW_COUNT }
+    }
+
+    /// Loads the rows with `ids`, which must exist, from the disk.
+    fn prefetch_records<'a>(file: &RowFile, ids: impl Iterator<Item = (&'a TableStore, RowId)>) {
+        let find_rows = |(table, id): (&'a TableStore, RowId)| {
+            table.slots.prefetch_page(id.get_location().page_id);
+            Some((table.get_disk_rows()?, id))
+        };
+        file.load_records(ids.filter_map(find_rows).collect());
     }
 
     /// Returns the current symbol tables. While a clone is held, any change replaces the `Arc`.

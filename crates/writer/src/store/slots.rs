@@ -135,6 +135,10 @@ impl Slots {
         })
     }
 
+    pub fn iterate_rows_from(&self, start: RowId) -> impl Iterator<Item = RowId> {
+        std::iter::successors(self.find_row_from(start), |id| self.find_row_from(RowId(id.0 + 1)))
+    }
+
     /// Requires that `set_last_change_position` was called for `partition`.
     pub fn allocate_slot(&mut self, partition: PartitionId) -> Location {
         let heap = &mut self.heaps[partition.0 as usize];

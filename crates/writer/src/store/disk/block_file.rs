@@ -1,26 +1,25 @@
-//! Mutable blocks of any size in one scratch file, behind a write-back cache.
+//! Immutable blocks of any size in one scratch file.
 //!
-//! The offsets and checksums of the blocks are only in memory, so the file means nothing to another process, and is never
-//! synced. A changed block stays in memory until a job has written it to a free range. A read blocks the caller.
+//! The offsets of the blocks are only in memory, so the file means nothing to another process, and is never synced. A new
+//! block is *dirty*, and stays in memory, until a job has written it to a free range. A read blocks the caller, and takes
+//! only the part of a block that it needs from the operating system's page cache or the disk.
 //!
 //! A failed write loses nothing, and is retried. A failed read panics: the rows are a cache of the log, but the commit
 //! that needs one is half applied, so only a new process can continue.
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use livejoin_disk::{Disk, FileSystem, JobHandle, Lane};
-use quick_cache::Weighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use xxhash_rust::xxh3::xxh3_64;
+use livejoin_disk::{Disk, FileReader, FileSystem, JobHandle, Lane};
+use smallvec::{SmallVec, smallvec};
 
 use super::extents::ExtentAllocator;
 use super::{RowFileConfig, WritePressure};
+use crate::store::prefetch_memory;
 
-/// Ends in the format version.
 const FILE_NAME: &str = "blocks-1";
 
 /// Coarser ranges are easier to reuse.
@@ -29,21 +28,22 @@ const POLL_FREED_BLOCK_COUNT_MAX: usize = 1024;
 const WRITE_BYTES_MAX: usize = 1 << 20;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A shorter read needs no allocation.
+const STACK_BUFFER_BYTES: usize = 512;
+
 /// What a block in memory is charged besides its bytes.
 const BLOCK_OVERHEAD_BYTES: usize = 96;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct BlockId(u32);
 
-pub(crate) type Block = Arc<Vec<u8>>;
+type Block = Arc<[u8]>;
 
 /// Where the file has a block.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Extent {
     offset: u64,
-    /// 0 if the file does not have the block, or if the block is empty.
     length: u32,
-    checksum: u32,
 }
 
 impl Extent {
@@ -53,20 +53,12 @@ impl Extent {
 }
 
 fn count_block_bytes(block: &Block) -> usize {
-    BLOCK_OVERHEAD_BYTES + block.capacity()
-}
-
-#[derive(Clone)]
-struct BlockWeighter;
-
-impl Weighter<BlockId, Block> for BlockWeighter {
-    fn weight(&self, _id: &BlockId, block: &Block) -> u64 {
-        count_block_bytes(block) as u64
-    }
+    BLOCK_OVERHEAD_BYTES + block.len()
 }
 
 struct PendingWrite {
     id: BlockId,
+    generation: u32,
     block: Block,
     extent: Extent,
 }
@@ -85,11 +77,10 @@ impl WriteBatch {
         let is_adjacent = |left: &PendingWrite, right: &PendingWrite| {
             left.extent.offset + left.extent.get_aligned_length() == right.extent.offset
         };
-        for run in writes.chunk_by_mut(is_adjacent) {
+        for run in writes.chunk_by(is_adjacent) {
             let mut offset = run[0].extent.offset;
             let mut remaining_count = run.len();
             for PendingWrite { block, extent, .. } in run {
-                extent.checksum = xxh3_64(block) as u32;
                 buffer.extend_from_slice(block);
                 buffer.resize((extent.offset + extent.get_aligned_length() - offset) as usize, 0);
                 remaining_count -= 1;
@@ -104,24 +95,48 @@ impl WriteBatch {
     }
 }
 
-/// Invariant: a block is in `dirty_blocks`, or its extent is valid.
-pub(super) struct BlockFile {
+enum BlockState {
+    Free,
+    Dirty(Block, BlockKind),
+    Stored(Extent),
+}
+
+/// Leaves are read more often than segments, and soon rewritten, so each kind has its own share of the memory.
+#[derive(Clone, Copy)]
+pub(super) enum BlockKind {
+    Leaf,
+    Segment,
+}
+
+#[derive(Default)]
+struct DirtyBlocks {
+    byte_count: usize,
+    /// Above it, the oldest are written.
+    bytes_target: usize,
+    /// The ids of those that no job has, from the oldest on, each with the generation that it had then.
+    write_queue: VecDeque<(BlockId, u32)>,
+    block_count: usize,
+}
+
+/// The disk with its running job. Only the owner of the file uses it.
+struct DiskWriter {
     disk: Box<dyn Disk>,
-    pub config: RowFileConfig,
-    /// By id.
-    extents: Vec<Extent>,
+    job: Option<JobHandle<WriteBatch>>,
+}
+
+pub(super) struct BlockFile {
+    /// By id, each with a generation that changes when the block is freed.
+    blocks: Vec<(BlockState, u32)>,
+    reader: Box<dyn FileReader>,
+    /// The mutex only makes the file `Sync`.
+    writer: Mutex<DiskWriter>,
+    config: RowFileConfig,
     free_ids: Vec<BlockId>,
     /// The blocks of dropped tables, which later polls free. There can be millions.
     pub discarded_ids: Vec<BlockId>,
     allocator: ExtentAllocator,
-    clean_blocks: Cache<BlockId, Block, BlockWeighter, FxBuildHasher>,
-    dirty_blocks: FxHashMap<BlockId, Block>,
-    dirty_bytes: usize,
-    /// The ids of the dirty blocks that no job has, from the oldest on, among some ids that are no longer dirty.
-    write_queue: VecDeque<BlockId>,
-    /// Whether each id is in `write_queue`.
-    is_queued: Vec<bool>,
-    job: Option<JobHandle<WriteBatch>>,
+    /// By `BlockKind`.
+    dirty_blocks: [DirtyBlocks; 2],
     /// Set from a failed write until one succeeds.
     has_write_error: bool,
     retry_at: Option<Instant>,
@@ -134,135 +149,123 @@ impl BlockFile {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }
-        let clean_bytes = config.cache_bytes as u64 / 4;
+        let bytes_targets = [config.cache_bytes / 2, config.cache_bytes / 8];
         Ok(Self {
-            disk,
+            blocks: Vec::new(),
+            reader: disk.open_reader(FILE_NAME)?,
+            writer: Mutex::new(DiskWriter { disk, job: None }),
             config,
-            extents: Vec::new(),
             free_ids: Vec::new(),
             discarded_ids: Vec::new(),
             allocator: ExtentAllocator::default(),
-            clean_blocks: Cache::with(clean_bytes, BlockWeighter, FxBuildHasher, DefaultLifecycle::default()),
-            dirty_blocks: FxHashMap::default(),
-            dirty_bytes: 0,
-            write_queue: VecDeque::new(),
-            is_queued: Vec::new(),
-            job: None,
+            dirty_blocks: bytes_targets.map(|bytes_target| DirtyBlocks { bytes_target, ..DirtyBlocks::default() }),
             has_write_error: false,
             retry_at: None,
         })
     }
 
-    /// The new block is empty.
-    pub fn allocate_block(&mut self) -> BlockId {
-        self.free_ids.pop().unwrap_or_else(|| {
-            self.extents.push(Extent::default());
-            self.is_queued.push(false);
-            BlockId(u32::try_from(self.extents.len() - 1).expect("the rows need fewer than 2^32 blocks"))
-        })
+    fn get_writer(&mut self) -> &mut DiskWriter {
+        self.writer.get_mut().expect("the mutex is never locked")
     }
 
-    pub fn free_block(&mut self, id: BlockId) {
-        self.remove_block(id);
-        self.free_ids.push(id);
+    pub fn prefetch_state(&self, id: BlockId) {
+        prefetch_memory(std::slice::from_ref(&self.blocks[id.0 as usize]));
     }
 
-    pub fn read_block(&mut self, id: BlockId) -> Block {
-        if let Some(block) = self.dirty_blocks.get(&id).or_else(|| self.clean_blocks.get(&id)) {
-            return block.clone();
-        }
-        let block = self.read_extent(self.extents[id.0 as usize]);
-        self.clean_blocks.insert(id, block.clone());
-        block
-    }
-
-    /// Lets the disk read those of `ids` that are not in memory concurrently.
-    pub fn prefetch_blocks(&self, ids: &[BlockId]) {
-        // A dirty block has no extent.
-        let extents =
-            ids.iter().filter(|id| !self.clean_blocks.contains_key(*id)).map(|id| self.extents[id.0 as usize]);
-        let ranges = extents.filter(|it| it.length > 0).map(|it| it.offset..it.offset + u64::from(it.length));
-        let ranges = Vec::from_iter(ranges);
-        if ranges.len() > 1 {
-            // The read reports the error.
-            _ = self.disk.get_file_system().prefetch_ranges(FILE_NAME, &ranges);
+    /// Does nothing unless the block is in memory.
+    pub fn prefetch_range(&self, id: BlockId, range: Range<usize>) {
+        if let BlockState::Dirty(block, _) = &self.blocks[id.0 as usize].0 {
+            prefetch_memory(&block[range.start..range.end.min(block.len())]);
         }
     }
 
-    fn read_extent(&mut self, Extent { offset, length, checksum }: Extent) -> Block {
-        if length == 0 {
-            return Block::default();
-        }
+    /// Passes `range` of the block `id`, up to its end, to `convert`. Bytes from the disk must satisfy `is_valid`.
+    pub fn read_range<T>(
+        &self,
+        id: BlockId,
+        range: Range<usize>,
+        is_valid: impl FnOnce(&[u8]) -> bool,
+        convert: impl FnOnce(&[u8]) -> T,
+    ) -> T {
+        let extent = match &self.blocks[id.0 as usize].0 {
+            BlockState::Dirty(block, _) => return convert(&block[range.start..range.end.min(block.len())]),
+            BlockState::Stored(extent) => extent,
+            BlockState::Free => unreachable!("{id:?} is read after it was freed"),
+        };
+        let (offset, length) =
+            (extent.offset + range.start as u64, range.end.min(extent.length as usize) - range.start);
         self.config.metrics.reads.inc();
-        let cause = match self.disk.get_file_system().read_file(FILE_NAME, offset, length.into()) {
-            Ok(bytes) if xxh3_64(&bytes) as u32 == checksum => return Arc::new(bytes),
-            Ok(_) => "the checksum differs".to_owned(),
+        let mut bytes: SmallVec<[u8; STACK_BUFFER_BYTES]> = smallvec![0; length];
+        let cause = match self.reader.read_range(offset, &mut bytes) {
+            Ok(()) if is_valid(&bytes) => return convert(&bytes),
+            Ok(()) => "the checksum differs".to_owned(),
             Err(error) => error.to_string(),
         };
         panic!("cannot read {length} bytes at offset {offset} of {FILE_NAME}: {cause}; a restart loads the rows again");
     }
 
-    /// Copies the block first if a reader or a job holds it.
-    pub fn update_block(&mut self, id: BlockId, update: impl FnOnce(&mut Vec<u8>)) {
-        let extent = self.extents[id.0 as usize];
-        let mut block = self.remove_block(id).unwrap_or_else(|| self.read_extent(extent));
-        update(Arc::make_mut(&mut block));
-        self.insert_dirty_block(id, block);
-    }
-
-    pub fn replace_block(&mut self, id: BlockId, bytes: Vec<u8>) {
-        self.remove_block(id);
-        self.insert_dirty_block(id, Arc::new(bytes));
-    }
-
-    /// Frees the extent of `id`, and returns the block if it was in memory.
-    fn remove_block(&mut self, id: BlockId) -> Option<Block> {
-        if let Some(block) = self.dirty_blocks.remove(&id) {
-            self.dirty_bytes -= count_block_bytes(&block);
-            return Some(block);
+    /// `bytes` is not empty.
+    pub fn add_block(&mut self, kind: BlockKind, bytes: &[u8]) -> BlockId {
+        let id = self.free_ids.pop().unwrap_or_else(|| {
+            self.blocks.push((BlockState::Free, 0));
+            BlockId(u32::try_from(self.blocks.len() - 1).expect("the rows need fewer than 2^32 blocks"))
+        });
+        let (block, dirty) = (Block::from(bytes), &mut self.dirty_blocks[kind as usize]);
+        dirty.byte_count += count_block_bytes(&block);
+        dirty.block_count += 1;
+        self.blocks[id.0 as usize].0 = BlockState::Dirty(block, kind);
+        dirty.write_queue.push_back((id, self.blocks[id.0 as usize].1));
+        if dirty.write_queue.len() > 2 * dirty.block_count {
+            dirty.write_queue.retain(|(id, generation)| self.blocks[id.0 as usize].1 == *generation);
         }
-        let extent = std::mem::take(&mut self.extents[id.0 as usize]);
-        self.free_extent(extent);
-        self.clean_blocks.remove(&id).map(|(_, block)| block)
-    }
-
-    fn free_extent(&mut self, extent: Extent) {
-        if extent.length > 0 {
-            self.allocator.free_range(extent.offset, extent.get_aligned_length());
-        }
-    }
-
-    fn insert_dirty_block(&mut self, id: BlockId, block: Block) {
-        if block.is_empty() {
-            return;
-        }
-        self.dirty_bytes += count_block_bytes(&block);
-        self.dirty_blocks.insert(id, block);
-        self.queue_write(id);
         // One step of the owner can change more than the cache holds. Only a full disk may exceed this limit.
-        if self.dirty_bytes > 2 * self.config.cache_bytes && !self.has_write_error {
-            let batch = WriteBatch::write_blocks(self.take_writes(), self.disk.get_file_system());
+        if self.count_excess_bytes() > self.config.cache_bytes && !self.has_write_error {
+            let batch = WriteBatch::write_blocks(self.take_writes(), self.get_writer().disk.get_file_system());
             self.finish_writes(batch);
         }
+        id
     }
 
-    fn queue_write(&mut self, id: BlockId) {
-        if !std::mem::replace(&mut self.is_queued[id.0 as usize], true) {
-            self.write_queue.push_back(id);
+    pub fn free_block(&mut self, id: BlockId) {
+        self.replace_state(id, BlockState::Free);
+        let generation = &mut self.blocks[id.0 as usize].1;
+        *generation = generation.wrapping_add(1);
+        self.free_ids.push(id);
+    }
+
+    fn replace_state(&mut self, id: BlockId, state: BlockState) {
+        match std::mem::replace(&mut self.blocks[id.0 as usize].0, state) {
+            BlockState::Dirty(block, kind) => {
+                self.dirty_blocks[kind as usize].byte_count -= count_block_bytes(&block);
+                self.dirty_blocks[kind as usize].block_count -= 1;
+            }
+            BlockState::Stored(extent) => self.allocator.free_range(extent.offset, extent.get_aligned_length()),
+            BlockState::Free => unreachable!("{id:?} is freed twice"),
         }
+    }
+
+    /// Returns the dirty bytes above the targets.
+    fn count_excess_bytes(&self) -> usize {
+        self.dirty_blocks.iter().map(|dirty| dirty.byte_count.saturating_sub(dirty.bytes_target)).sum()
     }
 
     /// Gives the oldest dirty blocks their extents. They stay dirty until `finish_writes`.
     fn take_writes(&mut self) -> Vec<PendingWrite> {
-        let (mut writes, mut byte_count) = (Vec::new(), 0);
-        while let Some(id) = self.write_queue.pop_front_if(|_| byte_count <= self.config.cache_bytes / 16) {
-            self.is_queued[id.0 as usize] = false;
-            let Some(block) = self.dirty_blocks.get(&id).cloned() else { continue };
-            let length = u32::try_from(block.len()).expect("a row is smaller than 4 GiB");
-            let mut extent = Extent { length, ..Extent::default() };
-            extent.offset = self.allocator.allocate_range(extent.get_aligned_length());
-            byte_count += count_block_bytes(&block);
-            writes.push(PendingWrite { id, block, extent });
+        let mut writes = Vec::new();
+        for dirty in self.dirty_blocks.iter_mut().filter(|dirty| dirty.byte_count > dirty.bytes_target) {
+            let mut byte_count = 0;
+            while let Some((id, generation)) =
+                dirty.write_queue.pop_front_if(|_| byte_count <= self.config.cache_bytes / 16)
+            {
+                let (BlockState::Dirty(block, _), current_generation) = &self.blocks[id.0 as usize] else { continue };
+                if generation == *current_generation {
+                    let length = u32::try_from(block.len()).expect("a row is smaller than 4 GiB");
+                    let mut extent = Extent { length, offset: 0 };
+                    extent.offset = self.allocator.allocate_range(extent.get_aligned_length());
+                    byte_count += count_block_bytes(block);
+                    writes.push(PendingWrite { id, generation, block: block.clone(), extent });
+                }
+            }
         }
         writes
     }
@@ -275,43 +278,42 @@ impl BlockFile {
             }
         }
         self.has_write_error = result.is_err();
-        for PendingWrite { id, block, extent } in writes {
-            // The write holds a reference, so any change has replaced the `Arc`, and has queued the id again.
-            let is_current = self.dirty_blocks.get(&id).is_some_and(|dirty| Arc::ptr_eq(dirty, &block));
+        for PendingWrite { id, generation, extent, .. } in writes {
+            let (state, current_generation) = &self.blocks[id.0 as usize];
+            let is_current = generation == *current_generation;
             if is_current && result.is_ok() {
-                self.remove_block(id);
-                self.extents[id.0 as usize] = extent;
-                self.clean_blocks.insert(id, block);
+                self.replace_state(id, BlockState::Stored(extent));
                 self.config.metrics.written_bytes.inc_by(extent.length.into());
                 continue;
             }
-            self.free_extent(extent);
-            if is_current {
-                self.queue_write(id);
+            self.allocator.free_range(extent.offset, extent.get_aligned_length());
+            if let (BlockState::Dirty(_, kind), true) = (state, is_current) {
+                self.dirty_blocks[*kind as usize].write_queue.push_back((id, generation));
             }
         }
     }
 
     /// Returns the next deadline.
     pub fn poll(&mut self, now: Instant) -> Option<Instant> {
-        if let Some(batch) = JobHandle::take_result(&mut self.job) {
+        if let Some(batch) = JobHandle::take_result(&mut self.get_writer().job) {
             self.retry_at = batch.result.is_err().then(|| now + WRITE_RETRY_DELAY);
             self.finish_writes(batch);
         }
         let kept_count = self.discarded_ids.len().saturating_sub(POLL_FREED_BLOCK_COUNT_MAX);
         self.discarded_ids.split_off(kept_count).into_iter().for_each(|id| self.free_block(id));
         self.retry_at.take_if(|time| *time <= now);
-        if self.job.is_none() && self.retry_at.is_none() && self.dirty_bytes > self.config.cache_bytes / 2 {
+        if self.get_writer().job.is_none() && self.retry_at.is_none() && self.count_excess_bytes() > 0 {
             let writes = self.take_writes();
             let write_blocks = move |file_system: &dyn FileSystem| WriteBatch::write_blocks(writes, file_system);
-            self.job = Some(JobHandle::submit(&*self.disk, Lane::Maintenance, write_blocks));
+            let DiskWriter { disk, job } = self.get_writer();
+            *job = Some(JobHandle::submit(&**disk, Lane::Maintenance, write_blocks));
         }
         self.config.metrics.disk_bytes.set(self.allocator.get_end_offset() as i64);
         if self.discarded_ids.is_empty() { self.retry_at } else { Some(now) }
     }
 
     pub fn get_write_pressure(&self) -> WritePressure {
-        match self.dirty_bytes > self.config.cache_bytes * 3 / 4 {
+        match self.count_excess_bytes() > self.config.cache_bytes / 4 {
             false => WritePressure::None,
             true if self.has_write_error => WritePressure::Failing,
             true => WritePressure::Behind,
@@ -319,6 +321,7 @@ impl BlockFile {
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
-        self.dirty_bytes + self.clean_blocks.weight() as usize + self.extents.capacity() * (size_of::<Extent>() + 1)
+        let dirty_bytes: usize = self.dirty_blocks.iter().map(|dirty| dirty.byte_count).sum();
+        dirty_bytes + self.blocks.capacity() * size_of::<(BlockState, u32)>()
     }
 }

@@ -1,17 +1,20 @@
-//! The rows of a table in a file. journal/source-store.md gives the alternatives and the measurements.
+//! The rows of a table in a file. journal/source-store.md and journal/source-pipeline.md give the alternatives and the measurements.
 //!
-//! The entries of one page are one block, and a [`RowSet`] finds a key's slot. So a row that is not cached costs two
-//! reads, an absent key usually none, and memory holds about 4 bytes per row.
+//! A [`RowSet`] finds a key's slot, and an [`EntryLog`] has the slot's entry. So a row that is not cached costs two reads of
+//! a few hundred bytes, an absent key usually none, and memory holds about 10 bytes per row.
 
 mod block_file;
+mod cache;
+mod entry_log;
 mod extents;
+mod prefetch;
+mod readers;
 mod row_set;
 
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Instant;
 
 use livejoin_disk::{DirectoryConfig, DirectoryDisk, Disk, LaneConfig};
@@ -19,18 +22,20 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-pub(super) use self::block_file::Block;
 use self::block_file::{BlockFile, BlockId};
+pub(super) use self::cache::Record;
+use self::cache::{CacheKey, Caches, OwnerId};
+use self::entry_log::{EntryLog, RECORD_HEADER_BYTES};
+use self::readers::Readers;
 pub(super) use self::row_set::RowSet;
 use super::entry::{Entry, EntryHandle};
-use super::prefetch::prefetch_memory;
 use super::slots::{KeyHash, Location, RowId};
 
 const UNUSED_LANE: LaneConfig = LaneConfig { thread_name: "unused", thread_count: 0, nice_increment: 0 };
 const DIRECTORY_CONFIG: DirectoryConfig = DirectoryConfig {
     owner_name: "source",
     is_durable: false,
-    reads_ahead: true,
+    reads_ahead: false,
     lanes: [
         UNUSED_LANE,
         UNUSED_LANE,
@@ -41,9 +46,9 @@ const DIRECTORY_CONFIG: DirectoryConfig = DirectoryConfig {
 
 #[derive(Clone, Debug)]
 pub struct RowFileConfig {
-    /// The memory for blocks. Half of it holds changed ones, so a smaller database causes no write.
+    /// Half of it holds leaves of indexes, an eighth new rows, and a quarter the results of recent reads.
     pub cache_bytes: usize,
-    /// The largest leaf of an index. A row above a quarter of it gets a block of its own.
+    /// The largest leaf of an index. A segment of rows has eight times this size.
     pub block_bytes: usize,
     pub metrics: RowFileMetrics,
 }
@@ -65,7 +70,7 @@ pub struct RowFileMetrics {
 impl RowFileMetrics {
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("livejoin_row_file");
-        registry.register("reads", "Blocks of rows or indexes that were not in memory", self.reads.clone());
+        registry.register("reads", "Reads of a row or of a part of an index", self.reads.clone());
         registry.register("written_bytes", "Bytes of blocks that were written", self.written_bytes.clone());
         registry.register("write_errors", "Writes that failed, and are retried", self.write_errors.clone());
         registry.register("disk_bytes", "The part of the file that is in use", self.disk_bytes.clone());
@@ -85,21 +90,42 @@ pub enum WritePressure {
 
 /// The file that the tables of a store share. Clones refer to the same one.
 #[derive(Clone)]
-pub struct RowFile(Arc<Mutex<BlockFile>>);
+pub struct RowFile(Arc<SharedFile>);
+
+struct SharedFile {
+    config: RowFileConfig,
+    readers: Readers,
+    blocks: RwLock<BlockFile>,
+    caches: Mutex<Caches>,
+    next_serial: AtomicU64,
+    next_owner: AtomicU32,
+}
 
 impl RowFile {
     /// Deletes the file of an earlier process. The owner must call `poll` after each step and each job of `disk`.
     pub fn create(disk: Box<dyn Disk>, config: RowFileConfig) -> io::Result<Self> {
-        Ok(Self(Arc::new(Mutex::new(BlockFile::create(disk, config)?))))
+        Self::create_with_readers(disk, config, Readers::default())
     }
 
-    /// Creates and locks the directory at `path`. A worker calls `on_completion` after each job.
+    fn create_with_readers(disk: Box<dyn Disk>, config: RowFileConfig, readers: Readers) -> io::Result<Self> {
+        Ok(Self(Arc::new(SharedFile {
+            readers,
+            blocks: RwLock::new(BlockFile::create(disk, config.clone())?),
+            caches: Mutex::new(Caches::new(config.cache_bytes / 4)),
+            next_serial: AtomicU64::new(0),
+            next_owner: AtomicU32::new(1),
+            config,
+        })))
+    }
+
+    /// Creates and locks the directory at `path`, and starts threads that read ahead. A worker calls `on_completion` after each job.
     pub fn create_in_directory(
         path: &Path,
         config: RowFileConfig,
         on_completion: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        Self::create(Box::new(DirectoryDisk::open(path, DIRECTORY_CONFIG, on_completion)?), config)
+        let disk = DirectoryDisk::open(path, DIRECTORY_CONFIG, on_completion)?;
+        Self::create_with_readers(Box::new(disk), config, Readers::start()?)
     }
 
     /// Writes changed blocks. Returns the next deadline.
@@ -108,42 +134,44 @@ impl RowFile {
     }
 
     pub fn get_write_pressure(&self) -> WritePressure {
-        self.lock_blocks().get_write_pressure()
+        self.get_blocks().get_write_pressure()
     }
 
     pub fn get_read_count(&self) -> u64 {
-        self.lock_blocks().config.metrics.reads.get()
-    }
-
-    /// Reads the leaves of all `keys` concurrently, and starts to read their pages.
-    pub(super) fn prefetch_rows(&self, keys: &[(&DiskRows, KeyHash)]) {
-        keys.iter().for_each(|(rows, hash)| rows.index.prefetch_leaf(hash.get_short_hash()));
-        let mut stored_keys = Vec::new();
-        let mut ids = Vec::new();
-        for &(rows, hash) in keys {
-            if let Some(id) = rows.index.find_block(hash.get_short_hash()) {
-                stored_keys.push((rows, hash));
-                ids.push(id);
-            }
-        }
-        self.lock_blocks().prefetch_blocks(&ids);
-        let find_block =
-            |(rows, hash): (&DiskRows, _)| Some(rows.find_entry_block(rows.find_location(hash, |_| true)?));
-        let ids = Vec::from_iter(stored_keys.into_iter().filter_map(find_block));
-        self.lock_blocks().prefetch_blocks(&ids);
+        self.0.config.metrics.reads.get()
     }
 
     pub(super) fn count_allocated_bytes(&self) -> usize {
-        self.lock_blocks().count_allocated_bytes()
+        self.lock_caches().count_allocated_bytes() + self.get_blocks().count_allocated_bytes()
     }
 
-    fn lock_blocks(&self) -> MutexGuard<'_, BlockFile> {
-        self.0.lock().expect("no read of the row file has failed")
+    fn get_config(&self) -> &RowFileConfig {
+        &self.0.config
     }
 
-    /// Does nothing after a failed read, whose panic drops the tables.
+    fn allocate_serial(&self) -> u64 {
+        self.0.next_serial.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn allocate_owner(&self) -> OwnerId {
+        OwnerId(self.0.next_owner.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn get_blocks(&self) -> RwLockReadGuard<'_, BlockFile> {
+        self.0.blocks.read().expect("no change of the row file has panicked")
+    }
+
+    fn lock_blocks(&self) -> RwLockWriteGuard<'_, BlockFile> {
+        self.0.blocks.write().expect("no change of the row file has panicked")
+    }
+
+    fn lock_caches(&self) -> MutexGuard<'_, Caches> {
+        self.0.caches.lock().expect("no access to the caches has panicked")
+    }
+
+    /// Does nothing after a panic under the lock, which drops the tables.
     fn discard_blocks(&self, ids: impl Iterator<Item = BlockId>) {
-        if let Ok(mut blocks) = self.0.lock() {
+        if let Ok(mut blocks) = self.0.blocks.write() {
             blocks.discarded_ids.extend(ids);
         }
     }
@@ -151,29 +179,32 @@ impl RowFile {
 
 pub(super) struct DiskRows {
     file: RowFile,
+    owner: OwnerId,
     index: RowSet,
-    /// By the id of the page. A block is a sequence of a slot's number and its entry.
-    page_blocks: Vec<BlockId>,
-    /// The entries that are not in their page's block, each in one of its own.
-    large_blocks: BTreeMap<RowId, BlockId>,
-    inline_bytes_max: usize,
+    entries: EntryLog,
 }
 
 impl DiskRows {
     pub fn new(file: RowFile) -> Self {
-        let inline_bytes_max = file.lock_blocks().config.block_bytes / 4;
-        let index = RowSet::new(file.clone());
-        Self { file, index, page_blocks: Vec::new(), large_blocks: BTreeMap::new(), inline_bytes_max }
+        Self {
+            owner: file.allocate_owner(),
+            index: RowSet::new(file.clone()),
+            entries: EntryLog::new(file.clone()),
+            file,
+        }
     }
 
     pub fn get_file(&self) -> &RowFile {
         &self.file
     }
 
-    /// Omits the blocks, which all tables share.
+    /// Omits the blocks and the caches, which all tables share.
     pub fn count_allocated_bytes(&self) -> usize {
-        self.index.count_allocated_bytes()
-            + size_of::<BlockId>() * (self.page_blocks.capacity() + 3 * self.large_blocks.len())
+        self.index.count_allocated_bytes() + self.entries.count_allocated_bytes()
+    }
+
+    pub fn get_index(&self) -> &RowSet {
+        &self.index
     }
 
     pub fn find_location(&self, hash: KeyHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
@@ -185,83 +216,36 @@ impl DiskRows {
         Some(id.get_location())
     }
 
-    fn find_entry_block(&self, location: Location) -> BlockId {
-        *self.large_blocks.get(&RowId::from_location(location)).unwrap_or(&self.page_blocks[location.page_id])
-    }
-
     pub fn get_entry(&self, location: Location) -> EntryHandle<'static> {
-        let id = self.find_entry_block(location);
-        let block = self.file.lock_blocks().read_block(id);
-        let is_in_page = id == self.page_blocks[location.page_id];
-        EntryHandle::InBlock { offset: if is_in_page { find_slot(&block, location.slot).start + 1 } else { 0 }, block }
+        let id = RowId::from_location(location);
+        let key = CacheKey(self.owner, id.0);
+        let cached_record = self.file.lock_caches().records.get_record(key).map(Record::from_slice);
+        let record = cached_record.unwrap_or_else(|| {
+            let record = self.entries.read_record(&self.file.get_blocks(), id, Record::from_slice);
+            self.file.lock_caches().records.insert_record(key, &record);
+            record
+        });
+        EntryHandle::InRecord { record, offset: RECORD_HEADER_BYTES }
     }
 
+    /// Bypasses the cache, which a load would only flush.
     pub fn insert_entry(&mut self, hash: KeyHash, location: Location, entry: Entry<'_>) {
-        self.index.toggle_row(hash.get_short_hash(), RowId::from_location(location));
-        while self.page_blocks.len() <= location.page_id {
-            self.page_blocks.push(self.file.lock_blocks().allocate_block());
-        }
-        self.fill_slot(location, entry);
+        let id = RowId::from_location(location);
+        self.index.toggle_row(hash.get_short_hash(), id);
+        self.entries.write_entry(id, entry, |_| {});
     }
 
     pub fn replace_entry(&mut self, location: Location, entry: Entry<'_>) {
-        self.clear_slot(location);
-        self.fill_slot(location, entry);
+        let id = RowId::from_location(location);
+        let cache_record =
+            |record: &[u8]| self.file.lock_caches().records.insert_record(CacheKey(self.owner, id.0), record);
+        self.entries.write_entry(id, entry, cache_record);
     }
 
     pub fn remove_entry(&mut self, hash: KeyHash, location: Location) {
-        self.index.toggle_row(hash.get_short_hash(), RowId::from_location(location));
-        self.clear_slot(location);
-    }
-
-    fn fill_slot(&mut self, location: Location, entry: Entry<'_>) {
-        let (mut blocks, entry_bytes) = (self.file.lock_blocks(), entry.count_encoded_bytes());
-        if entry_bytes > self.inline_bytes_max {
-            let (id, mut bytes) = (blocks.allocate_block(), vec![0; entry_bytes]);
-            entry.encode_into(&mut bytes);
-            blocks.replace_block(id, bytes);
-            self.large_blocks.insert(RowId::from_location(location), id);
-            return;
-        }
-        blocks.update_block(self.page_blocks[location.page_id], |bytes| {
-            let start = bytes.len() + 1;
-            // Doubling would waste a third of the cache.
-            if start + entry_bytes > bytes.capacity() {
-                bytes.reserve_exact(1 + entry_bytes + bytes.len() / 4);
-            }
-            bytes.push(location.slot as u8);
-            bytes.resize(start + entry_bytes, 0);
-            entry.encode_into(&mut bytes[start..]);
-        });
-    }
-
-    fn clear_slot(&mut self, location: Location) {
-        let mut blocks = self.file.lock_blocks();
-        match self.large_blocks.remove(&RowId::from_location(location)) {
-            Some(id) => blocks.free_block(id),
-            None => blocks.update_block(self.page_blocks[location.page_id], |bytes| {
-                _ = bytes.drain(find_slot(bytes, location.slot))
-            }),
-        }
-    }
-}
-
-impl Drop for DiskRows {
-    fn drop(&mut self) {
-        self.file.discard_blocks(self.page_blocks.iter().chain(self.large_blocks.values()).copied());
-    }
-}
-
-/// Returns the bytes of the number and the entry of `slot`, which the page's block must have.
-fn find_slot(block: &[u8], slot: usize) -> Range<usize> {
-    // Each entry's length locates the next, so their cache misses would not overlap.
-    block.chunks(1024).take(4).for_each(prefetch_memory);
-    let mut start = 0;
-    loop {
-        let end = start + 1 + Entry::decode_from(&block[start + 1..]).count_encoded_bytes();
-        if usize::from(block[start]) == slot {
-            return start..end;
-        }
-        start = end;
+        let id = RowId::from_location(location);
+        self.index.toggle_row(hash.get_short_hash(), id);
+        self.file.lock_caches().records.ranges.remove_value(CacheKey(self.owner, id.0));
+        self.entries.remove_entry(id);
     }
 }
