@@ -6,7 +6,7 @@
 use std::iter;
 
 use super::lists::Links;
-use super::{NO_SLOT, Slot, prefetch_element, prefetch_front};
+use super::{NO_SLOT, Slot, prefetch_element, prefetch_front, round_capacity};
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -19,6 +19,10 @@ const PREFETCHED_ENTRY_COUNT: Slot = 4;
 
 const VACANT_ENTRY: Entry = Entry { hash: 0, slot: NO_SLOT };
 
+fn create_entries(length_min: usize) -> Box<[Entry]> {
+    iter::repeat_n(VACANT_ENTRY, round_capacity::<Entry>(length_min)).collect()
+}
+
 /// Maps each key to one slot.
 #[derive(Clone, Default)]
 pub(crate) struct HashIndex {
@@ -30,7 +34,7 @@ pub(crate) struct HashIndex {
 impl HashIndex {
     /// Returns an index that holds `slot_count` slots without growing.
     pub fn with_capacity(slot_count: usize) -> Self {
-        Self { entries: iter::repeat_n(VACANT_ENTRY, (slot_count * 3).div_ceil(2)).collect(), occupied_count: 0 }
+        Self { entries: create_entries((slot_count * 4).div_ceil(3)), occupied_count: 0 }
     }
 
     #[inline]
@@ -112,7 +116,7 @@ impl HashIndex {
 
     #[cold]
     fn grow(&mut self) {
-        let entries = iter::repeat_n(VACANT_ENTRY, self.entries.len() * 3 / 2 + 4).collect();
+        let entries = create_entries(self.entries.len() * 4 / 3 + 4);
         let previous_entries = std::mem::replace(&mut self.entries, entries);
         previous_entries.iter().filter(|entry| entry.slot != NO_SLOT).for_each(|&entry| self.store_entry(entry));
     }

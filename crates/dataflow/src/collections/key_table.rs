@@ -3,7 +3,7 @@
 //! Linear probing costs one cache miss per lookup, at an address that can be prefetched. Entries have no padding, and the
 //! capacity need not be a power of two.
 
-use super::prefetch_address;
+use super::{prefetch_address, round_capacity};
 use crate::hash::KeyHash;
 
 pub(crate) trait TableValue: Copy + PartialEq {
@@ -78,7 +78,7 @@ impl<Value: TableValue> KeyTable<Value> {
     #[inline]
     pub fn ensure_value(&mut self, hash: KeyHash, initial_value: Value) -> &mut Value {
         if (self.occupied_count + 1) * 4 > self.entries.len() * 3 {
-            self.rebuild_table(self.entries.len() * 3 / 2 + 4, |_| true);
+            self.rebuild_table(self.entries.len() * 4 / 3 + 4, |_| true);
         }
         let entry = &mut self.entries[self.find_index(hash)];
         if !entry.is_occupied() {
@@ -145,7 +145,8 @@ impl<Value: TableValue> KeyTable<Value> {
     /// Home indexes ascend with the hash, so this is sequential.
     #[cold]
     fn rebuild_table(&mut self, capacity: usize, is_kept: impl Fn(&Value) -> bool) {
-        let previous_entries = std::mem::replace(&mut self.entries, vec![Entry::VACANT; capacity].into());
+        let entries = vec![Entry::VACANT; round_capacity::<Entry<Value>>(capacity)];
+        let previous_entries = std::mem::replace(&mut self.entries, entries.into());
         self.occupied_count = 0;
         for entry in previous_entries.iter().filter(|entry| entry.is_occupied() && is_kept(&entry.value)) {
             self.entries[self.find_index(entry.get_hash())] = *entry;

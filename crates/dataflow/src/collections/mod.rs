@@ -60,7 +60,7 @@ impl SlotAllocator {
     }
 }
 
-/// Extends `elements` to at least `length`. Capacity grows by a quarter, since doubling would leave gigabytes unused.
+/// Extends `elements` to at least `length`. Capacity grows by about a fifth, since doubling would leave gigabytes unused.
 #[inline]
 pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, create_element: impl FnMut() -> T) {
     if length > elements.len() {
@@ -72,8 +72,20 @@ pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, create_element: i
 #[inline]
 fn reserve_length<T>(elements: &mut Vec<T>, length: usize) {
     if length > elements.capacity() {
-        elements.reserve_exact(length + length / 4 + 3 - elements.len());
+        elements.reserve_exact(round_capacity::<T>(length + length / 8 + 3) - elements.len());
     }
+}
+
+/// Returns the capacity that fills the allocator's block for `length` elements. It has four block sizes per power of two.
+#[inline]
+pub(crate) fn round_capacity<T>(length: usize) -> usize {
+    let bytes = length * size_of::<T>();
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(1)) / size_of::<T>()
+}
+
+/// Returns an empty vector for at least `length` elements.
+pub(crate) fn create_vector<T>(length: usize) -> Vec<T> {
+    Vec::with_capacity(round_capacity::<T>(length))
 }
 
 /// Returns the element at `slot`, extending `elements` with default values if necessary.

@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use super::Buffers;
 use super::sorted_rows::RowOrder;
-use crate::collections::{HashIndex, Sequence, Slot, SlotAllocator, grow_to, prefetch_element, prefetch_value};
+use crate::collections::{
+    HashIndex, Sequence, Slot, SlotAllocator, create_vector, grow_to, prefetch_element, prefetch_value,
+};
 use crate::tuple::{RowId, Source, Tuple, prefetch_tuple};
 
 const PREFETCHED_ID_COUNT_MAX: usize = 128;
@@ -57,7 +59,7 @@ pub(super) struct ResultRows {
 }
 
 impl ResultRows {
-    /// Replaces all rows, with one sort and without spare capacity.
+    /// Replaces all rows, with one sort and little spare capacity.
     pub fn load_rows(
         &mut self,
         order: &RowOrder,
@@ -66,9 +68,9 @@ impl ResultRows {
     ) {
         let mut rows = rows.peekable();
         let width = rows.peek().map_or(0, |(_, tuple)| tuple.len());
-        let (ids, sources) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count * width));
+        let (ids, sources) = (create_vector(row_count), create_vector(row_count * width));
         *self = Self { ids, sources, index: HashIndex::with_capacity(row_count), ..Self::default() };
-        let mut entries = Vec::with_capacity(row_count);
+        let mut entries = create_vector(row_count);
         entries.extend(rows.map(|(id, tuple)| {
             let key = encode_key(order, id, &tuple, bytes);
             OrderEntry::new(key, self.store_row(id, tuple))
