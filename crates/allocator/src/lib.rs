@@ -8,6 +8,7 @@ mod usage;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_void;
+use std::time::Duration;
 
 use libmimalloc_sys as ffi;
 
@@ -105,13 +106,14 @@ static ARENA_SIZE_CONSTRUCTOR: extern "C" fn() = {
     reduce_arena_size
 };
 
-/// Keeps freed memory for reuse, unless `MIMALLOC_PURGE_DELAY` is set. The process then stays at its peak size.
+/// Keeps freed memory for reuse for `duration`, or with `None` forever, unless `MIMALLOC_PURGE_DELAY` is set.
 ///
 /// By default freed memory returns to the kernel after 1 s. A process that cycles through large buffers faults it in
 /// again on its event loop, and loses its huge pages (journal/write-path.md). Call this before any thread starts.
-pub fn retain_freed_memory() {
+pub fn retain_freed_memory(duration: Option<Duration>) {
+    let delay_ms = duration.map_or(-1, |duration| duration.as_millis() as std::ffi::c_long);
     // SAFETY: the function only writes an entry of a table of options, which no other thread is reading yet.
-    unsafe { ffi::mi_option_set_default(PURGE_DELAY_OPTION, -1) };
+    unsafe { ffi::mi_option_set_default(PURGE_DELAY_OPTION, delay_ms) };
 }
 
 /// Returns freed memory to the kernel only in whole huge pages, unless `MIMALLOC_MINIMAL_PURGE_SIZE` is set.

@@ -7,6 +7,7 @@ mod logging;
 mod terminal;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,6 +21,9 @@ struct Arguments {
     #[command(flatten)]
     logging: logging::LoggingOptions,
 }
+
+/// A log server reuses its buffers throughout a bulk write, and needs a fifth of them afterwards (journal/engine-memory.md).
+const LOG_PURGE_DELAY: Duration = Duration::from_secs(10);
 
 #[global_allocator]
 static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
@@ -39,11 +43,14 @@ fn main() -> ExitCode {
         }
     };
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    if matches!(arguments.command, commands::Command::Log(_) | commands::Command::Primary(_)) {
-        livejoin_allocator::retain_freed_memory();
-    }
-    if matches!(arguments.command, commands::Command::Engine(_)) {
-        livejoin_allocator::retain_huge_pages();
+    match arguments.command {
+        commands::Command::Primary(_) => livejoin_allocator::retain_freed_memory(None),
+        commands::Command::Log(_) => {
+            livejoin_allocator::retain_freed_memory(Some(LOG_PURGE_DELAY));
+            livejoin_allocator::retain_huge_pages();
+        }
+        commands::Command::Engine(_) => livejoin_allocator::retain_huge_pages(),
+        _ => {}
     }
     // Only roles have `NodeOptions::name`.
     let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);
