@@ -50,6 +50,6 @@ pub use delta::{Delta, IndexedKey, RowKey};
 pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;
 pub use fair_queue::{FairQueue, Tenant, Turn};
-pub use storage::{IndexEntry, ReadRequest, ReadResponse, StoredIndex, StoredLayout, UnmergedChanges};
+pub use storage::{IndexEntry, RangeRows, ReadRequest, ReadResponse, StoredIndex, StoredLayout, UnmergedChanges};
 pub use tuple::RowId;
 pub use view::{Lane, Limits, PlanId, ViewEvent, ViewId};

@@ -117,14 +117,14 @@ impl StoredIndex {
     }
 }
 
-/// Asks for the first rows of one key at or after `start.position`, in the base that was current when it was taken or in
-/// a later one.
+/// Asks for the first rows of some keys, in the base that was current when it was taken or in a later one.
 #[derive(Clone)]
 pub struct ReadRequest {
     pub input: InputId,
     pub index: StoredIndex,
-    pub start: IndexEntry,
-    /// How many rows are expected to be useful. A response may have more or fewer, but at least one if there are any.
+    /// Each is a key, and the lowest position that is requested of it. Not empty.
+    pub starts: Vec<IndexEntry>,
+    /// How many rows of each key are expected to be useful. A response may have more or fewer, but at least one if there are any.
     pub row_count: usize,
     /// Whether a change of live views waits for the rows, instead of a first result or a resume.
     pub is_urgent: bool,
@@ -138,16 +138,66 @@ pub struct ReadRequest {
 impl ReadRequest {
     /// Returns a request for a caller's own use. Every dataflow ignores the answer.
     pub fn new(input: InputId, index: StoredIndex, start: IndexEntry, row_count: usize) -> Self {
-        Self { input, index, start, row_count, is_urgent: false, index_number: 0, is_counted: false, generation: 0 }
+        Self {
+            input,
+            index,
+            starts: vec![start],
+            row_count,
+            is_urgent: false,
+            index_number: 0,
+            is_counted: false,
+            generation: 0,
+        }
     }
 }
 
+/// Answers at least one of the starts of a request, in any order. The dataflow requests the others again.
 #[derive(Clone, Debug, Default)]
 pub struct ReadResponse {
     /// Puts encoded by `livejoin_data::append_change`. Their positions carry no meaning.
     pub rows: Vec<u8>,
+    ranges: Vec<RangeEnd>,
+}
+
+#[derive(Clone, Debug)]
+struct RangeEnd {
+    start_index: usize,
+    /// An offset into `ReadResponse::rows`.
+    rows_end: usize,
+    next_position: Option<Vec<u8>>,
+}
+
+/// The answer to one start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RangeRows<'a> {
+    /// An index into `ReadRequest::starts`.
+    pub start_index: usize,
+    pub rows: &'a [u8],
     /// The position of the key's first row after `rows`, or `None` if there is none.
-    pub next_position: Option<Vec<u8>>,
+    pub next_position: Option<&'a [u8]>,
+}
+
+impl ReadResponse {
+    /// Returns the answer of a base without rows.
+    pub fn create_empty(request: &ReadRequest) -> Self {
+        let mut response = Self::default();
+        (0..request.starts.len()).for_each(|start_index| response.finish_range(start_index, None));
+        response
+    }
+
+    /// Makes the bytes that were appended to `rows` since the last call the answer to one start.
+    pub fn finish_range(&mut self, start_index: usize, next_position: Option<Vec<u8>>) {
+        self.ranges.push(RangeEnd { start_index, rows_end: self.rows.len(), next_position });
+    }
+
+    pub fn iter_ranges(&self) -> impl ExactSizeIterator<Item = RangeRows<'_>> {
+        let mut rows_start = 0;
+        self.ranges.iter().map(move |RangeEnd { start_index, rows_end, next_position }| RangeRows {
+            start_index: *start_index,
+            rows: &self.rows[std::mem::replace(&mut rows_start, *rows_end)..*rows_end],
+            next_position: next_position.as_deref(),
+        })
+    }
 }
 
 /// The changes that bring a base to `version`.

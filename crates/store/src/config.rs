@@ -40,7 +40,7 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             block_bytes: 16 << 10,
-            cache_bytes: 64 << 20,
+            cache_bytes: 16 << 20,
             sorted_bytes_max: 32 << 20,
             small_layer_bytes_max: 32 << 10,
             merged_bytes_max: 16 << 20,

@@ -101,6 +101,18 @@ impl MergedCursor {
         result
     }
 
+    /// Skips the entries below `key`. After an error the cursor must be dropped.
+    pub fn seek_forward(&mut self, key: &[u8], context: JobContext<'_>) -> Result<()> {
+        while let Some(mut source) = self.sources.peek_mut().filter(|source| source.get_entry().key < key) {
+            let result = source.cursor.seek_forward(key, context);
+            if result.is_err() || source.cursor.get_entry().is_none() {
+                PeekMut::pop(source);
+            }
+            result?;
+        }
+        Ok(())
+    }
+
     /// Writes the entries that are not replaced.
     pub fn write_run(mut self, file: &mut FileWriter<'_>) -> Result<WrittenRun> {
         let context = file.context;

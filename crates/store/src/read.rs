@@ -7,32 +7,32 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use livejoin_data::{Change, InputId, append_change};
-use livejoin_dataflow::{ReadRequest, ReadResponse};
+use livejoin_dataflow::{IndexEntry, ReadRequest, ReadResponse};
 use livejoin_disk::Lane;
 
 use crate::error::Result;
 use crate::file::{JobContext, SharedState};
 use crate::jobs::{Completion, Jobs};
-use crate::layer::Layers;
+use crate::layer::{Layers, RunKind};
 use crate::layout::{KeyedRow, append_key_prefix, get_key_prefix};
 use crate::merged_cursor::{MergedCursor, MergedEntry};
 use crate::run::RunCursor;
 use crate::{BaseHandle, StoreError};
 
-/// A job with this many reads takes no further input, so that cold inputs are read in parallel.
-const JOB_READS_TARGET: usize = 8;
-const JOB_READS_MAX: usize = 128;
+/// A job with this many keys takes no further input, so that cold inputs are read in parallel.
+const JOB_KEYS_TARGET: usize = 8;
+const JOB_KEYS_MAX: usize = 128;
 /// While this many jobs have not ended, only urgent reads start. That keeps the threads busy, and their queue short.
 const RUNNING_JOBS_TARGET: usize = 64;
 /// The reads that are not urgent and start in one poll.
 const STARTED_READS_MAX: usize = 512;
-/// A response ends after the row that exceeds it.
+/// The rows of a key end after the one that exceeds it, and a response ends after such a key.
 const RESPONSE_BYTES_TARGET: usize = 128 << 10;
 /// The entries that one poll reads from cached blocks itself, and the number of them that a seek in one layer counts as.
 const IMMEDIATE_ENTRIES_MAX: usize = 4096;
 const ENTRIES_PER_SEEK: usize = 8;
-/// From this many new reads or running jobs on, it answers only the urgent ones itself.
-const BURST_READ_COUNT_MIN: usize = 256;
+/// From this many new keys or running jobs on, it answers only the urgent ones itself.
+const BURST_KEY_COUNT_MIN: usize = 256;
 const BURST_JOB_COUNT_MIN: usize = 4;
 
 pub(crate) struct Read {
@@ -100,33 +100,37 @@ impl ReadQueue {
         let mut seeks = Vec::new();
         let mut fuel = IMMEDIATE_ENTRIES_MAX;
         // So many reads mean that the polling thread is the bottleneck.
-        let is_burst = reads.len() >= BURST_READ_COUNT_MIN || self.running_job_count >= BURST_JOB_COUNT_MIN;
+        let key_count: usize = reads.iter().map(|(read, _)| read.request.starts.len()).sum();
+        let is_burst = key_count >= BURST_KEY_COUNT_MIN || self.running_job_count >= BURST_JOB_COUNT_MIN;
         for (read, layers) in reads {
             let input = read.request.input;
             if layers.iter().all(|layer| layer.find_run(&read.request.index).is_some()) {
-                let seek = Seek::new(read, layers);
+                let seek = Seek { read, layers };
                 let is_immediate = seek.read.request.is_urgent || !is_burst;
                 match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(), &mut fuel)) {
                     Some(Ok(response)) => completed_reads.push(seek.attach_result(Ok(response), &jobs.shared)),
                     Some(Err(_)) | None => seeks.push(seek),
                 }
             } else if self.indexing_inputs.insert(input) {
-                let seek = Seek::new(read, layers);
+                let seek = Seek { read, layers };
                 jobs.submit(Lane::Load, move |context| Completion::Index(seek.complete(context)));
             } else {
                 self.suspend_read(read);
             }
         }
-        // Reads of one block become neighbors, so that one thread decodes it.
+        // Reads of one run become neighbors, so that one thread decodes its blocks.
         seeks.sort_unstable_by(|left, right| left.get_sort_key().cmp(&right.get_sort_key()));
         let mut batch: Vec<Seek> = Vec::new();
+        let mut batch_key_count = 0;
         for seek in seeks {
             let is_same_input = batch.last().is_some_and(|last| last.read.request.input == seek.read.request.input);
             let follows_urgent =
                 batch.last().is_some_and(|last| last.read.request.is_urgent && !seek.read.request.is_urgent);
-            if follows_urgent || batch.len() >= if is_same_input { JOB_READS_MAX } else { JOB_READS_TARGET } {
+            if follows_urgent || batch_key_count >= if is_same_input { JOB_KEYS_MAX } else { JOB_KEYS_TARGET } {
                 self.submit_batch(std::mem::take(&mut batch), jobs);
+                batch_key_count = 0;
             }
+            batch_key_count += seek.read.request.starts.len();
             batch.push(seek);
         }
         if !batch.is_empty() {
@@ -153,21 +157,12 @@ impl ReadQueue {
 struct Seek {
     read: Read,
     layers: Layers,
-    /// The lowest entry key of the response.
-    start: Vec<u8>,
 }
 
 impl Seek {
-    fn new(read: Read, layers: Layers) -> Self {
-        let mut start = Vec::new();
-        append_key_prefix(&mut start, &read.request.start.key);
-        start.extend_from_slice(&read.request.start.position);
-        Self { read, layers, start }
-    }
-
     fn get_sort_key(&self) -> impl Ord {
         let request = &self.read.request;
-        (!request.is_urgent, request.input, request.index.get_fingerprint(), &self.start)
+        (!request.is_urgent, request.input, request.index.get_fingerprint())
     }
 
     fn complete(self, context: JobContext<'_>) -> CompletedRead {
@@ -176,25 +171,62 @@ impl Seek {
     }
 
     fn attach_result(self, result: Result<ReadResponse>, shared: &SharedState) -> CompletedRead {
-        shared.config.metrics.reads.inc();
+        shared.config.metrics.reads.inc_by(result.as_ref().map_or(1, |response| response.iter_ranges().len() as u64));
         CompletedRead { result, read: self.read, layers: self.layers }
     }
 
-    /// Subtracts the visited entries from `fuel`, and fails if that is not enough.
+    /// Reads the keys in the order of the runs, with one cursor. Subtracts the visited entries from `fuel`, and fails if
+    /// that is not enough.
     fn read_rows(&self, context: JobContext<'_>, fuel: &mut usize) -> Result<ReadResponse> {
-        *fuel = fuel.checked_sub(ENTRIES_PER_SEEK * self.layers.len()).ok_or(StoreError::NotCached)?;
-        let request = &self.read.request;
+        let ReadRequest { index, starts, .. } = &self.read.request;
+        *fuel = fuel.checked_sub(ENTRIES_PER_SEEK * self.layers.len() * starts.len()).ok_or(StoreError::NotCached)?;
+        let mut entry_keys: Vec<_> = starts.iter().map(encode_entry_key).zip(0..).collect();
+        entry_keys.sort_unstable();
+        // The cursor of a shared run holds only one key.
+        let has_own_runs =
+            self.layers.iter().all(|it| it.find_run(index).is_none_or(|run| run.kind != RunKind::Shared));
+        let mut response = ReadResponse::default();
+        let mut cursor = MergedCursor::default();
+        let mut previous_prefix = None;
+        for (start, start_index) in &entry_keys {
+            let prefix = get_key_prefix(start);
+            // The cursor may have passed a second start in the same key.
+            match previous_prefix.replace(prefix).is_some_and(|previous| has_own_runs && previous != prefix) {
+                true => cursor.seek_forward(start, context)?,
+                false => cursor = self.create_cursor(start, context)?,
+            }
+            let next_position = self.append_rows(&mut cursor, prefix, &mut response.rows, context, fuel)?;
+            response.finish_range(*start_index, next_position);
+            if response.rows.len() >= RESPONSE_BYTES_TARGET {
+                break;
+            }
+        }
+        Ok(response)
+    }
+
+    fn create_cursor(&self, start: &[u8], context: JobContext<'_>) -> Result<MergedCursor> {
+        let index = &self.read.request.index;
         let mut cursor = MergedCursor::default();
         for layer in self.layers.iter() {
-            cursor
-                .push_layer(layer.seek_entry(&request.index, &self.start, context)?, layer.load_replaced_ids(context)?);
+            cursor.push_layer(layer.seek_entry(index, start, context)?, layer.load_replaced_ids(context)?);
         }
+        for layer in self.read.base.iter().flat_map(|base| base.0.changes.iter()) {
+            cursor.push_layer(RunCursor::seek(layer.get_run(index), start, context)?, None);
+        }
+        Ok(cursor)
+    }
+
+    /// Appends the next rows of the key with `prefix` to `rows`, and returns the position of the first one that is left.
+    fn append_rows(
+        &self,
+        cursor: &mut MergedCursor,
+        prefix: &[u8],
+        rows: &mut Vec<u8>,
+        context: JobContext<'_>,
+        fuel: &mut usize,
+    ) -> Result<Option<Vec<u8>>> {
         let history = self.read.base.as_ref().map(|base| &*base.0);
-        for layer in history.iter().flat_map(|history| history.changes.iter()) {
-            cursor.push_layer(RunCursor::seek(layer.get_run(&request.index), &self.start, context)?, None);
-        }
-        let prefix = get_key_prefix(&self.start);
-        let mut response = ReadResponse::default();
+        let rows_end_max = rows.len() + RESPONSE_BYTES_TARGET;
         let mut row_count = 0;
         while let Some(MergedEntry { entry, layer_index, is_replaced }) = cursor.get_entry()
             && let Some(position) = entry.key.strip_prefix(prefix)
@@ -204,16 +236,22 @@ impl Seek {
                 self.layers[layer_index].skipped_row_count.fetch_add(1, Ordering::Relaxed);
             } else if let Some(position) = history.map_or(Some(position), |it| it.select_version(layer_index, position))
             {
-                if row_count >= request.row_count.max(1) || response.rows.len() >= RESPONSE_BYTES_TARGET {
-                    response.next_position = Some(position.to_vec());
-                    break;
+                if row_count >= self.read.request.row_count.max(1) || rows.len() >= rows_end_max {
+                    return Ok(Some(position.to_vec()));
                 }
                 let KeyedRow { primary_key, row } = KeyedRow::decode(entry.value);
-                append_change(&mut response.rows, Change { position: 0, key: primary_key, row: Some(row) });
+                append_change(rows, Change { position: 0, key: primary_key, row: Some(row) });
                 row_count += 1;
             }
             cursor.advance(context)?;
         }
-        Ok(response)
+        Ok(None)
     }
+}
+
+fn encode_entry_key(IndexEntry { key, position }: &IndexEntry) -> Vec<u8> {
+    let mut entry_key = Vec::with_capacity(1 + key.len() + position.len());
+    append_key_prefix(&mut entry_key, key);
+    entry_key.extend_from_slice(position);
+    entry_key
 }

@@ -6,6 +6,9 @@ use crate::block::{Block, Entry};
 use crate::error::Result;
 use crate::file::{BlockPointer, FileWriter, JobContext, ReadAheadBuffer, RunFile};
 
+/// The lengths of an entry that fits a block take no more. A larger block would take the allocator's next size.
+const ENTRY_HEADER_BYTES: usize = 4;
+
 #[derive(Clone)]
 pub(crate) struct Run {
     pub file: Arc<RunFile>,
@@ -49,7 +52,8 @@ impl<'a, 'b> RunWriter<'a, 'b> {
         }
         let block = &self.levels[level];
         // With two entries per block, the tree narrows even if each key is larger than a block.
-        if block.get_entry_bytes() >= self.file.context.shared.config.block_bytes && block.get_entry_count() >= 2 {
+        let entry_bytes = block.get_entry_bytes() + ENTRY_HEADER_BYTES + entry.key.len() + entry.value.len();
+        if entry_bytes > self.file.context.shared.config.block_bytes && block.get_entry_count() >= 2 {
             self.flush_level(level)?;
         }
         self.levels[level].push_entry(entry);
@@ -117,6 +121,17 @@ impl RunCursor {
             self.descend(&[], context)?;
         }
         Ok(())
+    }
+
+    /// Moves to the first entry at or after `key`, which must be above the current one.
+    pub fn seek_forward(&mut self, key: &[u8], context: JobContext<'_>) -> Result<()> {
+        loop {
+            self.leaf.index = self.leaf.block.find_index(key);
+            match self.parents.pop_if(|_| self.leaf.index >= self.leaf.block.get_entry_count()) {
+                Some(parent) => self.leaf = parent,
+                None => return self.descend(key, context),
+            }
+        }
     }
 
     fn start_at_root(

@@ -361,7 +361,8 @@ impl Store {
             let has_changes = read.base.as_ref().is_some_and(|base| !base.0.changes.is_empty());
             match read.base.as_ref().map(|base| &base.0.layers).or_else(|| self.catalog.find_layers(input)).cloned() {
                 Some(layers) if layers.is_empty() && !has_changes => {
-                    self.push_read_event(read, ReadResponse::default())
+                    let response = ReadResponse::create_empty(&read.request);
+                    self.push_read_event(read, response);
                 }
                 Some(layers) => reads.push((read, layers)),
                 None => self.reads.suspend_read(read),

@@ -132,19 +132,21 @@ impl Candidate for LmdbStore {
             let input = &self.inputs[&request.input];
             let is_requested = |index: &StoredIndex| index.get_fingerprint() == request.index.get_fingerprint();
             let index_number = input.indexes.iter().position(is_requested).expect("the layout has the index");
-            let prefix = input.encode_prefix(index_number as u8, &request.start.key);
-            let start = [&prefix[..], &request.start.position].concat();
+            let prefix = input.encode_prefix(index_number as u8, &request.starts[0].key);
+            let start = [&prefix[..], &request.starts[0].position].concat();
             let mut response = ReadResponse::default();
+            let mut next_position = None;
             let range = (std::ops::Bound::Included(&start[..]), std::ops::Bound::Unbounded);
             for (row_count, entry) in tree.range(&transaction, &range)?.enumerate() {
                 let (key, value) = entry?;
                 let Some(position) = key.strip_prefix(&prefix[..]) else { break };
                 if row_count == request.row_count {
-                    response.next_position = Some(position.to_vec());
+                    next_position = Some(position.to_vec());
                     break;
                 }
                 response.rows.extend_from_slice(value);
             }
+            response.finish_range(0, next_position);
             Ok((request.clone(), response))
         };
         requests.iter().map(read_key).collect()

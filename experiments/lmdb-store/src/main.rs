@@ -157,7 +157,7 @@ impl Experiment {
         })?;
         let hash_answer = |(request, response): &(ReadRequest, ReadResponse)| {
             let mut hasher = DefaultHasher::new();
-            (&request.start.key, &response.rows, &response.next_position).hash(&mut hasher);
+            (&request.starts[0].key, response.iter_ranges().next()).hash(&mut hasher);
             hasher.finish()
         };
         let checksum = answers.iter().flatten().map(hash_answer).fold(0, u64::wrapping_add);

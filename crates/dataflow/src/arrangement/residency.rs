@@ -29,18 +29,23 @@ use smallvec::SmallVec;
 
 use super::changed_keys::ChangedKeys;
 use super::history::History;
-use super::sparse_read::{RequestKey, SparseReads};
+use super::sparse_read::{RequestKey, SparseReads, compute_request_key};
 use super::update_index::IndexedHistory;
 use super::{Arrangement, ColumnMask, Cursor, IndexDefinition, IndexKey, PositionRange, SharedRows, SortPosition};
 use crate::Limits;
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot};
 use crate::hash::{KeyHash, KeyedHasher};
-use crate::storage::{IndexEntry, ReadRequest, ReadResponse, StoredIndex, UnmergedChanges};
+use crate::storage::{IndexEntry, RangeRows, ReadRequest, ReadResponse, StoredIndex, UnmergedChanges};
 use crate::stored_row::StoredRow;
 
 /// Unmerged changes are kept in parts of about this size at most, so that none is copied as they grow.
 const UNMERGED_PART_BYTES: usize = 32 << 10;
+
+/// A request costs several times as much as one of its keys. The limit bounds the time that one response takes.
+const REQUEST_START_COUNT_MAX: usize = if cfg!(test) { 3 } else { 128 };
+/// A key joins one of this many last requests, since the lookups of a join alternate between inputs.
+const OPEN_REQUEST_COUNT: usize = 8;
 
 /// What all stored inputs share.
 #[derive(Default)]
@@ -193,6 +198,8 @@ impl<'a> KeyDemand<'a> {
 
 pub(super) struct BaseRow<'a> {
     pub key: &'a [u8],
+    /// Of `key`.
+    pub hash: KeyHash,
     pub values: Row<'a>,
     /// Whether memory needs only its narrow row.
     pub is_narrow: bool,
@@ -239,17 +246,28 @@ impl Arrangement {
         let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
         let residency = self.residency.as_mut().expect("the input is stored");
         let range = index.filled_keys.find_range(hash, || position.clone());
-        if range.is_none() && residency.unanswered.insert((index_number, hash, position.clone())) {
-            residency.shared.requests.borrow_mut().push(ReadRequest {
-                input: residency.input,
-                index: StoredIndex { definition: index.definition.clone(), hasher: *hasher },
-                start: IndexEntry { key: key.to_vec(), position: position.to_vec() },
-                row_count,
-                is_urgent: !residency.shared.is_hydrating.get(),
-                index_number,
-                is_counted,
-                generation: residency.generation,
+        if range.is_none() && residency.unanswered.insert(compute_request_key(index_number, hash, position, hasher)) {
+            let is_urgent = !residency.shared.is_hydrating.get();
+            let start = IndexEntry { key: key.to_vec(), position: position.to_vec() };
+            let mut requests = residency.shared.requests.borrow_mut();
+            let open_request = requests.iter_mut().rev().take(OPEN_REQUEST_COUNT).find(|request| {
+                (request.generation, request.index_number) == (residency.generation, index_number)
+                    && (request.row_count, request.is_urgent, request.is_counted) == (row_count, is_urgent, is_counted)
+                    && request.starts.len() < REQUEST_START_COUNT_MAX
             });
+            match open_request {
+                Some(request) => request.starts.push(start),
+                None => requests.push(ReadRequest {
+                    input: residency.input,
+                    index: StoredIndex { definition: index.definition.clone(), hasher: *hasher },
+                    starts: vec![start],
+                    row_count,
+                    is_urgent,
+                    index_number,
+                    is_counted,
+                    generation: residency.generation,
+                }),
+            }
         }
         range
     }
@@ -270,25 +288,43 @@ impl Arrangement {
         shared_rows: &mut SharedRows<'_>,
     ) {
         let Some(residency) = self.residency.as_mut().filter(|it| it.generation == request.generation) else { return };
-        let (hash, start) = (hasher.hash_bytes(&request.start.key), SortPosition::from_slice(&request.start.position));
-        let request_key = (request.index_number, hash, start.clone());
-        residency.unanswered.remove(&request_key);
-        if residency.sparse_reads.accept_response(request_key, response) {
-            return;
+        let index_number = request.index_number;
+        let hashes: Vec<_> = request.starts.iter().map(|start| hasher.hash_bytes(&start.key)).collect();
+        let get_request_key =
+            |index: usize| compute_request_key(index_number, hashes[index], &request.starts[index].position, hasher);
+        (0..hashes.len()).for_each(|index| _ = residency.unanswered.remove(&get_request_key(index)));
+        if residency.unanswered.is_empty() {
+            residency.unanswered = FxHashSet::default();
         }
-        let is_narrow = request.is_counted && start.is_empty() && response.next_position.is_none();
+        let mut ranges: Vec<_> = response.iter_ranges().collect();
+        ranges.retain(|range| !residency.sparse_reads.accept_rows(get_request_key(range.start_index), *range));
+        (0..hashes.len()).for_each(|index| residency.sparse_reads.cancel_request(get_request_key(index)));
+
+        let is_narrow = |range: &RangeRows<'_>| {
+            request.is_counted && request.starts[range.start_index].position.is_empty() && range.next_position.is_none()
+        };
+        let mut rows = ranges.iter().flat_map(|range| {
+            let is_narrow = is_narrow(range);
+            ChangeReader::new(range.rows).map(move |Change { key, row, .. }| BaseRow {
+                key,
+                hash: hasher.hash_bytes(key),
+                values: Row::new(row.expect("a base holds only puts")),
+                is_narrow,
+            })
+        });
         let mut buffer = Vec::new();
-        let mut rows = ChangeReader::new(&response.rows);
-        while rows.get_remaining_bytes() > 0 {
-            rows.clone().take(BATCH_LENGTH).for_each(|change| self.prefetch_base_row(hasher.hash_bytes(change.key)));
-            for Change { key, row, .. } in rows.by_ref().take(BATCH_LENGTH) {
-                let values = Row::new(row.expect("a base holds only puts"));
-                self.add_base_row(BaseRow { key, values, is_narrow }, hasher, shared_rows, &mut buffer);
-            }
+        while let batch = SmallVec::<[_; 2 * BATCH_LENGTH]>::from_iter(rows.by_ref().take(2 * BATCH_LENGTH))
+            && !batch.is_empty()
+        {
+            batch.iter().for_each(|row| self.prefetch_base_row(row.hash));
+            batch.into_iter().for_each(|row| self.add_base_row(row, hasher, shared_rows, &mut buffer));
         }
-        if let Some(index) = &mut self.indexes[request.index_number] {
-            let end = response.next_position.as_deref().map(SortPosition::from_slice);
-            index.get_keys_mut(is_narrow).insert_range(hash, PositionRange { start, end });
+        let Some(index) = &mut self.indexes[index_number] else { return };
+        hashes.iter().for_each(|&hash| index.get_keys_mut(request.is_counted).prefetch_key(hash));
+        for range in &ranges {
+            let start = SortPosition::from_slice(&request.starts[range.start_index].position);
+            let end = range.next_position.map(SortPosition::from_slice);
+            index.get_keys_mut(is_narrow(range)).insert_range(hashes[range.start_index], PositionRange { start, end });
         }
     }
 
@@ -368,13 +404,12 @@ impl Arrangement {
 
     pub(super) fn add_base_row(
         &mut self,
-        BaseRow { key, values, is_narrow }: BaseRow<'_>,
+        BaseRow { key, hash, values, is_narrow }: BaseRow<'_>,
         hasher: &KeyedHasher,
         shared_rows: &mut SharedRows<'_>,
         buffer: &mut Vec<u8>,
     ) {
-        let (residency, hash) =
-            (self.residency.as_mut().expect("only a stored input is filled"), hasher.hash_bytes(key));
+        let residency = self.residency.as_mut().expect("only a stored input is filled");
         if let Some(changed_key) = residency.changed_keys.find_value_mut(hash) {
             if let Some(cursor) = changed_key.take_unresolved_update().filter(|it| *it >= self.history.get_start()) {
                 let row = StoredRow::new(self.layout.select_columns(values, buffer), key);

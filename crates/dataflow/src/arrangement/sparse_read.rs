@@ -11,35 +11,58 @@ use rustc_hash::FxHashSet;
 
 use super::residency::BaseRow;
 use super::{Arrangement, KeyDemand, SharedRows, SortPosition};
-use crate::hash::{KeyHash, KeyedHasher};
-use crate::storage::ReadResponse;
+use crate::hash::{KeyHash, KeyedHasher, combine_hashes};
+use crate::storage::RangeRows;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
 
 /// Bounds the responses for readers that have ended. A reader whose response is dropped requests it again.
 const RESPONSE_COUNT_MAX: usize = 64;
 
-/// The index number, key hash and start of a request.
-pub(super) type RequestKey = (usize, KeyHash, SortPosition);
+/// Identifies one start of a request.
+pub(super) type RequestKey = KeyHash;
+
+#[inline]
+pub(super) fn compute_request_key(
+    index_number: usize,
+    key_hash: KeyHash,
+    start: &[u8],
+    hasher: &KeyedHasher,
+) -> RequestKey {
+    combine_hashes(combine_hashes(key_hash, index_number as KeyHash), hasher.hash_bytes(start))
+}
+
+struct SparseRows {
+    request: RequestKey,
+    rows: Vec<u8>,
+    end: Option<SortPosition>,
+}
 
 #[derive(Default)]
 pub(super) struct SparseReads {
     /// The unanswered requests whose rows are not to be added to memory.
     requests: FxHashSet<RequestKey>,
-    responses: VecDeque<(RequestKey, ReadResponse)>,
+    responses: VecDeque<SparseRows>,
     /// The rows that eviction keeps for sparse readers. `None` if there is no such reader.
     pinned_rows: Option<FxHashSet<RowId>>,
 }
 
 impl SparseReads {
-    /// Keeps `response` for its reader, and returns true, if it answers a sparse read.
-    pub fn accept_response(&mut self, key: RequestKey, response: &ReadResponse) -> bool {
-        let is_sparse = self.requests.remove(&key);
+    /// Keeps `range` for its reader, and returns true, if it answers a sparse read.
+    pub fn accept_rows(&mut self, request: RequestKey, range: RangeRows<'_>) -> bool {
+        let is_sparse = self.requests.remove(&request);
         if is_sparse {
             self.responses.drain(..self.responses.len().saturating_sub(RESPONSE_COUNT_MAX - 1));
-            self.responses.push_back((key, response.clone()));
+            let end = range.next_position.map(SortPosition::from_slice);
+            self.responses.push_back(SparseRows { request, rows: range.rows.to_vec(), end });
         }
         is_sparse
+    }
+
+    /// Forgets a start that a response has left out.
+    #[inline]
+    pub fn cancel_request(&mut self, request: RequestKey) {
+        self.requests.remove(&request);
     }
 
     /// Must follow a change of the base.
@@ -73,36 +96,38 @@ impl Arrangement {
             return Some(LoadedRange { end: None });
         }
         let residency = self.residency.as_mut().expect("all keys of any other input are filled");
-        let key = (demand.index_number, hasher.hash_bytes(demand.key), start.clone());
+        let key = compute_request_key(demand.index_number, hasher.hash_bytes(demand.key), start, hasher);
         let responses = &mut residency.sparse_reads.responses;
-        let response = responses.iter().position(|(other, _)| *other == key).and_then(|index| responses.remove(index));
-        let Some((_, response)) = response else { return self.request_sparse_range(demand, key, hasher) };
+        let response = responses.iter().position(|it| it.request == key).and_then(|index| responses.remove(index));
+        let Some(response) = response else { return self.request_sparse_range(demand, start, key, hasher) };
         let (mut buffer, mut selected_ids) = (Vec::new(), Vec::new());
         for Change { key, row, .. } in ChangeReader::new(&response.rows) {
             let values = Row::new(row.expect("a base holds only puts"));
             let row = StoredRow::new(values.as_bytes(), key);
             if is_selected(&row) {
+                let hash = hasher.hash_bytes(key);
                 self.add_base_row(
-                    BaseRow { key, values, is_narrow: false },
+                    BaseRow { key, hash, values, is_narrow: false },
                     hasher,
                     &mut SharedRows::default(),
                     &mut buffer,
                 );
-                selected_ids.push(hasher.hash_bytes(key));
+                selected_ids.push(hash);
             }
         }
         self.pin_rows(selected_ids);
-        Some(LoadedRange { end: response.next_position.as_deref().map(SortPosition::from_slice) })
+        Some(LoadedRange { end: response.end })
     }
 
     fn request_sparse_range(
         &mut self,
         demand: KeyDemand<'_>,
+        start: &SortPosition,
         key: RequestKey,
         hasher: &KeyedHasher,
     ) -> Option<LoadedRange> {
         let was_requested = self.residency.as_ref()?.unanswered.contains(&key);
-        let filled_range = self.require_position(demand, &key.2, hasher);
+        let filled_range = self.require_position(demand, start, hasher);
         let residency = self.residency.as_mut()?;
         if !was_requested && residency.unanswered.contains(&key) {
             residency.sparse_reads.requests.insert(key);

@@ -60,19 +60,22 @@ impl Store {
         }
     }
 
+    /// Answers only the last two starts, in reverse.
     fn read_rows(&mut self, request: &ReadRequest) -> ReadResponse {
-        let entries = self.bases[&request.input].iter().filter_map(|(key, row)| {
-            let mut entry = IndexEntry::default();
-            let is_selected = request.index.compute_entry(key, row, &mut entry);
-            (is_selected && entry.key == request.start.key && entry >= request.start)
-                .then_some((entry.position, (key, row)))
-        });
-        let mut entries = entries.collect::<BTreeMap<_, _>>().into_iter();
-        let mut rows = Vec::new();
-        for (_, (key, row)) in entries.by_ref().take(request.row_count.max(1)) {
-            append_change(&mut rows, Change { position: 0, key, row: Some(row) });
-            self.read_row_count += 1;
+        let mut response = ReadResponse::default();
+        for (start_index, start) in request.starts.iter().enumerate().rev().take(2) {
+            let entries = self.bases[&request.input].iter().filter_map(|(key, row)| {
+                let mut entry = IndexEntry::default();
+                let is_selected = request.index.compute_entry(key, row, &mut entry);
+                (is_selected && entry.key == start.key && entry >= *start).then_some((entry.position, (key, row)))
+            });
+            let mut entries = entries.collect::<BTreeMap<_, _>>().into_iter();
+            for (_, (key, row)) in entries.by_ref().take(request.row_count.max(1)) {
+                append_change(&mut response.rows, Change { position: 0, key, row: Some(row) });
+                self.read_row_count += 1;
+            }
+            response.finish_range(start_index, entries.next().map(|(position, _)| position));
         }
-        ReadResponse { rows, next_position: entries.next().map(|(position, _)| position) }
+        response
     }
 }

@@ -100,8 +100,11 @@ fn read_the_old_rows_of_discarded_changes_before_a_rewind() {
     fixture.commit("delete issues 2; put issues 42 1 1 7 open 0; put issues 2000 1 2 7 open 1; delete issues 3000");
     let (input, fork) = (fixture.list_inputs("issues")[0], Version::new(2, get_record_version(1).position));
     let rewind = |fixture: &mut Fixture| fixture.dataflow.rewind_input(input, get_record_version(2), fork);
-    assert_eq!(rewind(&mut fixture), Err(DataflowError::AwaitingRows { input }));
-    fixture.store.answer_requests(&mut fixture.dataflow);
+    // The store answers only some keys of the first request.
+    for _ in 0..2 {
+        assert_eq!(rewind(&mut fixture), Err(DataflowError::AwaitingRows { input }));
+        fixture.store.answer_requests(&mut fixture.dataflow);
+    }
     assert_eq!(rewind(&mut fixture), Ok(()));
 
     while fixture.dataflow.step(&|_| Frontier::after(fork), usize::MAX, &mut |_, _| {}) {}

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use livejoin_data::{
     Change, ChangeReader, Datum, InputId, PartitionId, StreamId, append_change, encode_key, encode_row,
 };
-use livejoin_dataflow::{Dataflow, IndexEntry, Limits, ReadRequest, ReadResponse, StoredIndex, StoredLayout};
+use livejoin_dataflow::{
+    Dataflow, IndexEntry, Limits, RangeRows, ReadRequest, ReadResponse, StoredIndex, StoredLayout,
+};
 use livejoin_disk::{FileSystem, MemoryDisk};
 use livejoin_progress::Version;
 use livejoin_sql::{Application, ApplicationSource};
@@ -98,12 +100,21 @@ pub fn compute_entry(index: &StoredIndex, key: &[u8], row: &[u8]) -> Option<Inde
 pub fn compute_response(rows: &Rows, request: &ReadRequest) -> ReadResponse {
     let entries: BTreeMap<_, _> =
         rows.iter().filter_map(|(key, row)| Some((compute_entry(&request.index, key, row)?, (key, row)))).collect();
-    let mut entries = entries.range(&request.start..).take_while(|(entry, _)| entry.key == request.start.key);
-    let mut rows = Vec::new();
-    for (_, (key, row)) in entries.by_ref().take(request.row_count) {
-        append_change(&mut rows, Change { position: 0, key, row: Some(row) });
+    let mut response = ReadResponse::default();
+    for (start_index, start) in request.starts.iter().enumerate() {
+        let mut entries = entries.range(start..).take_while(|(entry, _)| entry.key == start.key);
+        for (_, (key, row)) in entries.by_ref().take(request.row_count) {
+            append_change(&mut response.rows, Change { position: 0, key, row: Some(row) });
+        }
+        response.finish_range(start_index, entries.next().map(|(entry, _)| entry.position.clone()));
     }
-    ReadResponse { rows, next_position: entries.next().map(|(entry, _)| entry.position.clone()) }
+    response
+}
+
+pub fn list_ranges(response: &ReadResponse) -> Vec<RangeRows<'_>> {
+    let mut ranges: Vec<_> = response.iter_ranges().collect();
+    ranges.sort_by_key(|range| range.start_index);
+    ranges
 }
 
 pub struct Driver {

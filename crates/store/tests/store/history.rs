@@ -7,7 +7,7 @@ use rand::prelude::*;
 
 use crate::driver::{
     BY_LIST, BY_RANK, BY_TITLE, Driver, Item, Rows, append_delete, apply_changes, compute_response, create_layout,
-    encode_items,
+    encode_items, list_ranges,
 };
 
 /// Returns random changes of eight rows at `position`. Each put follows a delete, as if the row moved between streams.
@@ -72,17 +72,14 @@ fn read_every_position_of_a_history_whose_load_was_retried() {
 
         for (position, rows) in versions.iter().enumerate().skip(start_position) {
             for index in layout.list_indexes() {
-                let request = driver.create_request(&index, random.random_range(4..30), random.random_range(1..30));
+                let mut request = driver.create_request(&index, random.random_range(4..30), random.random_range(1..30));
+                request.starts.extend(driver.create_request(&index, random.random_range(4..30), 1).starts);
                 driver.store.read_base(&history.with_as_of(position as u64), request.clone());
                 let Some(StoreEvent::BaseRead { result: Ok(response), .. }) = driver.run_jobs().pop() else {
                     panic!("no response")
                 };
                 let expected = compute_response(rows, &request);
-                assert_eq!(
-                    (response.rows, response.next_position),
-                    (expected.rows, expected.next_position),
-                    "seed {seed}, position {position}"
-                );
+                assert_eq!(list_ranges(&response), list_ranges(&expected), "seed {seed}, position {position}");
             }
         }
         drop(history);

@@ -136,17 +136,25 @@ impl Model {
         self.driver.store.merge(input, vec![changes.into()], create_version(self.position));
     }
 
-    fn request_rows(&mut self, input: InputId) {
-        let index = self.indexes.choose(&mut self.random).unwrap().clone();
+    fn generate_start(&mut self, input: InputId, index: &StoredIndex) -> Option<IndexEntry> {
         let change = self.generate_changes(1, 0.0);
         let change = ChangeReader::new(&change).next().unwrap();
         let model = &self.inputs[&input];
         let position = model.position.unwrap();
         let row = model.versions[&position].get(change.key).map_or(change.row.unwrap(), Vec::as_slice);
-        let Some(IndexEntry { key, position: mut start }) = compute_entry(&index, change.key, row) else { return };
-        start.truncate(*[0, 0, 3, usize::MAX].choose(&mut self.random).unwrap());
+        let mut start = compute_entry(index, change.key, row)?;
+        start.position.truncate(*[0, 0, 3, usize::MAX].choose(&mut self.random).unwrap());
+        Some(start)
+    }
+
+    fn request_rows(&mut self, input: InputId) {
+        let index = self.indexes.choose(&mut self.random).unwrap().clone();
+        let position = self.inputs[&input].position.unwrap();
+        let Some(start) = self.generate_start(input, &index) else { return };
         let row_count = *[1, 2, 7, 1000].choose(&mut self.random).unwrap();
-        let request = ReadRequest::new(input, index, IndexEntry { key, position: start }, row_count);
+        let mut request = ReadRequest::new(input, index.clone(), start, row_count);
+        let further_count = *[0, 0, 1, 8].choose(&mut self.random).unwrap();
+        request.starts.extend((0..further_count).filter_map(|_| self.generate_start(input, &index)));
         let version = Version::new(1, self.position.saturating_sub(self.random.random_range(0..20)));
         let base = self.driver.store.find_base(input, version, &[], |_| true).filter(|_| self.random.random_bool(0.3));
         match &base {
@@ -165,7 +173,7 @@ impl Model {
             read.base.as_ref() == base
                 && read.request.input == request.input
                 && read.request.index == request.index
-                && read.request.start == request.start
+                && read.request.starts == request.starts
                 && read.request.row_count == request.row_count
         };
         // Of two equal requests, either may be answered first. The earlier one allows more versions.
@@ -176,12 +184,10 @@ impl Model {
     }
 
     fn check_response(&mut self, request: &ReadRequest, response: &ReadResponse, first: u64, last: u64) {
-        let is_expected = |(_, rows): (&u64, &Rows)| {
-            let expected = compute_response(rows, request);
-            expected.rows == response.rows && expected.next_position == response.next_position
-        };
+        let is_expected =
+            |(_, rows): (&u64, &Rows)| list_ranges(&compute_response(rows, request)) == list_ranges(response);
         let mut versions = self.inputs[&request.input].versions.range(first..=last);
-        assert!(versions.any(is_expected), "no version from {first} to {last} answers {:?} so", request.start);
+        assert!(versions.any(is_expected), "no version from {first} to {last} answers {:?} so", request.starts);
         self.answered_row_bytes += response.rows.len();
     }
 
