@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::eviction_pacer::EvictionPacer;
 use self::merge_schedule::MergeSchedule;
-use self::passive_changes::{PassiveChanges, Segment};
+use self::passive_changes::{PassiveChanges, Segment, is_bulk_record};
 use self::running_merges::RunningMerges;
 use crate::backlog::{Backlog, VersionRange};
 use crate::record_parts::order_parts;
@@ -55,6 +55,8 @@ const LARGE_RESPONSE_BYTES_MIN: usize = 32 << 10;
 const COMPACTED_UPDATE_COUNT_MAX: usize = 1024;
 /// A merge that is meant to free memory leaves a passive input one part in this many of its changes.
 const KEPT_CHANGES_DIVISOR: usize = 4;
+/// A passive input collects the records of a bulk write for this time. Its first view would keep all their rows in memory.
+const BULK_MERGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct StorageConfig {
@@ -350,6 +352,9 @@ impl Bases {
             self.merge_schedule.request_merge(input, now + STORED_HISTORY_DURATION + self.config.merge_delay);
             Box::new(PassiveChanges::new(dataflow.get_loaded_layout(input)))
         });
+        if is_bulk_record(parts) {
+            self.merge_schedule.request_merge(input, now + BULK_MERGE_DELAY);
+        }
         self.passive_bytes -= changes.get_bytes();
         changes.append_record(range, order_parts(input, parts), now, &mut self.row_buffer);
         self.passive_bytes += changes.get_bytes();
@@ -485,7 +490,8 @@ impl Bases {
                 if let Some(PendingReads { count: count @ 2.., .. }) = self.pending_reads.remove(&request.input) {
                     self.pending_reads.insert(request.input, PendingReads { count: count - 1, since: now });
                 }
-                match response.rows.len() < LARGE_RESPONSE_BYTES_MIN {
+                let is_small = response.iter_ranges().all(|range| range.rows.len() < LARGE_RESPONSE_BYTES_MIN);
+                match is_small {
                     true if request.is_urgent => self.small_responses.push_front((request, response)),
                     true => self.small_responses.push_back((request, response)),
                     false => self.large_responses.push_back((request, response)),

@@ -19,6 +19,11 @@ const SEGMENT_BYTES_MAX: usize = 16 << 10;
 /// It also ends with the first record after this time.
 const SEGMENT_DURATION_MAX: Duration = Duration::from_secs(10);
 
+/// Returns whether a record is part of a bulk write, which is merged without waiting.
+pub(super) fn is_bulk_record(parts: &[Bytes]) -> bool {
+    count_bytes(parts) >= SEGMENT_BYTES_MAX
+}
+
 /// The changes of consecutive records.
 pub(crate) struct Segment<Changes = OrderedParts> {
     /// From the predecessor of the first record to the last record.
@@ -32,6 +37,8 @@ pub(super) struct PassiveChanges {
     /// Oldest first.
     closed_segments: VecDeque<Segment>,
     closed_bytes: usize,
+    /// The closed segments up to the last bulk record.
+    due_segment_count: usize,
     open_segment: Option<Segment<Vec<u8>>>,
 }
 
@@ -41,7 +48,7 @@ fn count_bytes(parts: &[Bytes]) -> usize {
 
 impl PassiveChanges {
     pub fn new(layout: StoredLayout) -> Self {
-        Self { layout, closed_segments: VecDeque::new(), closed_bytes: 0, open_segment: None }
+        Self { layout, closed_segments: VecDeque::new(), closed_bytes: 0, due_segment_count: 0, open_segment: None }
     }
 
     pub fn get_bytes(&self) -> usize {
@@ -62,8 +69,9 @@ impl PassiveChanges {
         now: Instant,
         row_buffer: &mut Vec<u8>,
     ) {
-        if count_bytes(&changes) >= SEGMENT_BYTES_MAX {
+        if is_bulk_record(&changes) {
             self.close_segment();
+            self.due_segment_count = self.closed_segments.len() + 1;
             self.closed_bytes += count_bytes(&changes);
             return self.closed_segments.push_back(Segment { range, changes, started_at: now });
         }
@@ -81,16 +89,20 @@ impl PassiveChanges {
         }
     }
 
-    /// Removes the segments that started `STORED_HISTORY_DURATION` ago or earlier, and more until at most `kept_bytes_max` remain.
+    /// Removes the segments that started `STORED_HISTORY_DURATION` ago or earlier, those up to the last bulk record, and
+    /// more until at most `kept_bytes_max` remain.
     pub fn take_old_segments(&mut self, now: Instant, kept_bytes_max: usize) -> Vec<Segment> {
         self.close_segment();
         let mut segments = Vec::new();
         while let Some(segment) = self.closed_segments.pop_front_if(|segment| {
-            segment.started_at + STORED_HISTORY_DURATION <= now || self.closed_bytes > kept_bytes_max
+            segments.len() < self.due_segment_count
+                || segment.started_at + STORED_HISTORY_DURATION <= now
+                || self.closed_bytes > kept_bytes_max
         }) {
             self.closed_bytes -= count_bytes(&segment.changes);
             segments.push(segment);
         }
+        self.due_segment_count = 0;
         segments
     }
 
