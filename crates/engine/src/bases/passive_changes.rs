@@ -122,3 +122,37 @@ impl PassiveChanges {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::PartitionId;
+    use livejoin_dataflow::{Dataflow, Limits};
+    use livejoin_progress::Version;
+    use livejoin_sql::{Application, ApplicationSource};
+
+    use super::*;
+
+    #[test]
+    fn take_the_segments_up_to_the_last_bulk_record_at_once() {
+        let source = ApplicationSource {
+            schema_sql: "CREATE TABLE items (id text PRIMARY KEY)".to_owned(),
+            queries_sql: "-- name: items\nSELECT id FROM items;".to_owned(),
+            config_toml: None,
+        };
+        let application = Application::compile(&source, None).unwrap();
+        let input = application.list_queries()[0].get_inputs(PartitionId(0))[0];
+        let layout = Dataflow::new(application.into(), [0; 16], Limits::default()).get_stored_layout(input);
+        let (mut changes, now) = (PassiveChanges::new(layout), Instant::now());
+        for (position, key_bytes) in [(1, 1), (2, SEGMENT_BYTES_MAX), (3, 1)] {
+            let mut part = Vec::new();
+            append_change(&mut part, Change { position, key: &vec![0; key_bytes], row: None });
+            let range = VersionRange { previous: Version::new(1, position - 1), version: Version::new(1, position) };
+            changes.append_record(range, [Bytes::from(part)].into(), now, &mut Vec::new());
+        }
+        let mut take_positions =
+            |now| Vec::from_iter(changes.take_old_segments(now, usize::MAX).iter().map(|it| it.range.version.position));
+        assert_eq!(take_positions(now), [1, 2]);
+        assert!(take_positions(now).is_empty());
+        assert_eq!(take_positions(now + STORED_HISTORY_DURATION), [3]);
+    }
+}
