@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use livejoin_data::{AggregateFunction, CollatedFunction, DataType, Datum, ExprKind, Function, Schema};
 use livejoin_sql::{Aggregate, Frame, JoinKind, Node, Operator, Plan, Recursion, Scalar, Variable, WindowFunction};
 
+use super::json_types::{JsonType, JsonTypes};
+
 /// Built-in functions that return NULL only for a NULL argument.
 const TOTAL_FUNCTIONS: [&str; 15] =
     ["+", "-", "*", "/", "%", "||", "~~", "~~*", "abs", "left", "length", "lower", "replace", "round", "upper"];
@@ -16,19 +18,24 @@ pub struct ValueFacts {
     pub is_not_null: bool,
     /// The value is NULL or an integer within ±(2^53 − 1), so its JSON form is never a string.
     pub is_safe_integer: bool,
+    pub json_type: JsonType,
 }
 
 impl ValueFacts {
+    const NULL: Self = Self { is_not_null: false, is_safe_integer: true, json_type: JsonType::Null };
+    const COUNT: Self = Self { is_not_null: true, is_safe_integer: true, json_type: JsonType::Any };
+
     /// Returns what holds for a value that is any one of `alternatives`.
     fn intersect(alternatives: impl IntoIterator<Item = Self>) -> Self {
-        alternatives.into_iter().fold(Self { is_not_null: true, is_safe_integer: true }, |left, right| Self {
+        alternatives.into_iter().fold(Self { is_not_null: true, ..Self::NULL }, |left, right| Self {
             is_not_null: left.is_not_null && right.is_not_null,
             is_safe_integer: left.is_safe_integer && right.is_safe_integer,
+            json_type: left.json_type.unify(right.json_type),
         })
     }
 
     fn from_nullability(is_not_null: bool) -> Self {
-        Self { is_not_null, is_safe_integer: false }
+        Self { is_not_null, ..Self::default() }
     }
 }
 
@@ -36,12 +43,13 @@ pub struct QueryFacts {
     /// Indexed by variable. During the traversal, an entry holds above the node that was visited last.
     values: Vec<ValueFacts>,
     null_tested_variables: BTreeSet<Variable>,
+    pub json_types: JsonTypes,
 }
 
 impl QueryFacts {
     pub fn infer(plan: &Plan, schema: &Schema) -> Self {
         let values = vec![ValueFacts::default(); plan.variables.len()];
-        let mut facts = Self { values, null_tested_variables: BTreeSet::new() };
+        let mut facts = Self { values, null_tested_variables: BTreeSet::new(), json_types: JsonTypes::default() };
         facts.visit_node(&plan.root, schema);
         facts
     }
@@ -120,11 +128,11 @@ impl QueryFacts {
 
     fn visit_window_function(&mut self, function: &WindowFunction) -> ValueFacts {
         match function {
-            WindowFunction::Ranking(_) => ValueFacts { is_not_null: true, is_safe_integer: true },
-            WindowFunction::Neighbor { argument, default, .. } => {
-                let null = ValueFacts { is_not_null: false, is_safe_integer: true };
-                ValueFacts::intersect([self.get_value(*argument), default.map_or(null, |it| self.get_value(it))])
-            }
+            WindowFunction::Ranking(_) => ValueFacts::COUNT,
+            WindowFunction::Neighbor { argument, default, .. } => ValueFacts::intersect([
+                self.get_value(*argument),
+                default.map_or(ValueFacts::NULL, |it| self.get_value(it)),
+            ]),
             WindowFunction::FirstValue(argument) => self.get_value(*argument),
             WindowFunction::Aggregate(aggregate, frame) => {
                 let has_current_row = !matches!(*frame, Frame::Moving { first, last } if first > 0 || last < 0);
@@ -158,8 +166,13 @@ impl QueryFacts {
         let argument = aggregate.argument.as_ref().map(|argument| self.visit_expression(argument)).unwrap_or_default();
         let has_input = is_grouped && aggregate.filter.is_none();
         match aggregate.function {
-            Count => ValueFacts { is_not_null: true, is_safe_integer: true },
-            ArrayAgg | JsonAgg { .. } | JsonbAgg => ValueFacts::from_nullability(has_input),
+            Count => ValueFacts::COUNT,
+            ArrayAgg => ValueFacts::from_nullability(has_input),
+            JsonAgg { .. } | JsonbAgg => {
+                let element = aggregate.argument.as_ref().expect("these aggregates have an argument");
+                let json_type = self.json_types.add_array(&element.data_type, argument);
+                ValueFacts { json_type, ..ValueFacts::from_nullability(has_input) }
+            }
             _ => ValueFacts::from_nullability(has_input && argument.is_not_null),
         }
     }
@@ -174,7 +187,8 @@ impl QueryFacts {
             ExprKind::Literal(value) => {
                 let datum = value.as_datum();
                 let is_safe_integer = matches!(datum, Datum::Integer(integer) if integer.unsigned_abs() < 1 << 53);
-                return ValueFacts { is_not_null: !matches!(datum, Datum::Null), is_safe_integer };
+                let json_type = JsonType::from_literal(datum, &expression.data_type);
+                return ValueFacts { is_not_null: !matches!(datum, Datum::Null), is_safe_integer, json_type };
             }
             ExprKind::Call(function, arguments) => (function, arguments),
         };
@@ -183,6 +197,9 @@ impl QueryFacts {
         }
         let facts: Vec<_> = arguments.iter().map(|argument| self.visit_expression(argument)).collect();
         let common = ValueFacts::intersect(facts.iter().copied());
+        if let Some(json_type) = self.json_types.add_object(function, arguments, &facts) {
+            return ValueFacts { json_type, ..ValueFacts::from_nullability(true) };
+        }
         match function {
             Function::Coalesce
             | Function::Greatest

@@ -1,6 +1,7 @@
 //! `livejoin codegen`: TypeScript types for the parameters and rows of each query.
 
 mod inference;
+mod json_types;
 #[cfg(test)]
 mod tests;
 
@@ -94,7 +95,8 @@ fn list_row_fields<'a>(query: &'a Query, schema: &Schema) -> Vec<Field<'a>> {
     let facts = QueryFacts::infer(&query.plan, schema);
     let columns = query.columns.iter().zip(&query.plan.output).map(|(column, &variable)| {
         let value = facts.get_value(variable);
-        let type_text = if value.is_safe_integer { "number".to_owned() } else { format_value_type(&column.data_type) };
+        let type_text = facts.json_types.format_facts(&column.data_type, value);
+        let type_text = type_text.unwrap_or_else(|| format_value_type(&column.data_type));
         Field { name: &column.name, type_text: append_null(type_text, !value.is_not_null), is_optional: false }
     });
     columns.collect()

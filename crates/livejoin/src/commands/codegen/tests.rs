@@ -149,3 +149,27 @@ fn make_a_parameter_with_a_default_optional() {
     "#]],
     );
 }
+
+#[test]
+fn describe_the_json_that_a_query_builds() {
+    check_fields(
+        "SELECT (SELECT row_to_json(o) FROM (SELECT id, name FROM users WHERE id = u.id) o) AS owner,
+                coalesce((SELECT jsonb_agg(jsonb_build_object('cost', cost, 'is open', state = 'open',
+                    'more', jsonb_build_object('tags', tags, 'settings', u.settings))) FROM issues WHERE owner_id = u.id), '[]') AS issues,
+                (SELECT json_agg(points) FROM issues WHERE owner_id = u.id) AS points,
+                to_jsonb(u) AS whole, json_build_object(name, 1) AS computed_key, json_build_object('a', 1, 'a', name) AS repeated_key,
+                CASE WHEN id = 1 THEN json_build_object('a', 1) ELSE json_build_object('b', 1) END AS either,
+                jsonb_build_object('a', 1) - 'a' AS edited
+         FROM users u",
+        expect![[r#"
+            owner: { readonly id: livejoin.Int64; readonly name: string } | null;
+            issues: readonly ({ readonly cost: livejoin.JsonNumber | livejoin.Float | null; readonly "is open": boolean; readonly more: { readonly tags: readonly (string | null)[]; readonly settings: livejoin.Json } })[];
+            points: readonly (number)[] | null;
+            whole: livejoin.Json | null;
+            computed_key: livejoin.Json;
+            repeated_key: livejoin.Json;
+            either: livejoin.Json;
+            edited: livejoin.Json;
+        "#]],
+    );
+}
