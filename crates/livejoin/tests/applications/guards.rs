@@ -81,3 +81,15 @@ async fn limit_the_guarded_elements_of_a_connection() {
     let error_codes = ids.map(|id| client.histories[&id].get_error_code());
     assert_eq!(error_codes, [None, None, None, None, Some("too_many_subscriptions")]);
 }
+
+#[tokio::test]
+async fn bind_claims_as_identity_providers_issue_them() {
+    let query = r#"-- name: claims
+        SELECT :jwt_sub::text AS sub, :"jwt_custom:tenant"::int AS tenant, :jwt_o::jsonb ->> 'id' AS organization,
+            'admin' = ANY(:"jwt_https://example.com/roles") AS is_admin;"#;
+    let cluster = start_cluster(&create_source("", query)).await;
+    let claims =
+        json!({"sub": "auth0|1", "custom:tenant": "7", "o": {"id": "org_1"}, "https://example.com/roles": ["admin"]});
+    let answer: Value = serde_json::from_str(&cluster.run_query(claims, json!({"query": "claims"})).await).unwrap();
+    assert_eq!(answer["rows"], json!([["auth0|1", 7, "org_1", true]]));
+}
