@@ -84,6 +84,17 @@ pub async fn compile_against_catalog(
     Ok(Application::clone(&Mapping::build_partial(catalog, source, &Schema::default())?.application))
 }
 
+/// Drops the slot `name` if it belongs to the database at `url`, and no connection uses it.
+pub async fn drop_inactive_slot(url: &PostgresUrl, name: &SlotName) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+        WHERE slot_name = '{}' AND database = current_database() AND NOT active",
+        name.as_str()
+    );
+    Connection::open_for_queries(url, APPLICATION_NAME).await?.execute(&sql).await?;
+    Ok(())
+}
+
 /// Covers the administration functions that a source calls and the other checks do not.
 async fn check_function_privileges(connection: &mut Connection) -> Result<()> {
     let sql = "SELECT string_agg(oid::regprocedure::text, ', ') FROM pg_proc

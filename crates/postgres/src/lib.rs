@@ -49,7 +49,7 @@ mod status;
 mod tables;
 mod visibility;
 
-pub use check::{CheckReport, check_database, compile_against_catalog};
+pub use check::{CheckReport, check_database, compile_against_catalog, drop_inactive_slot};
 pub use connection::PostgresUrl;
 pub use removal::{RemovalOptions, remove_slot};
 pub use server::{SourceOptions, URL_VARIABLE, run_source};

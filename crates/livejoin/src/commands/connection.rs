@@ -37,6 +37,14 @@ pub struct Connection {
     pub admin_token: String,
 }
 
+impl Connection {
+    /// For the supervisor of the cluster in `data_directory`.
+    pub fn open_local(data_directory: &Path, urls: Vec<String>) -> anyhow::Result<Self> {
+        let client = Client::builder().tls_certs_only([]).no_proxy().build()?;
+        Ok(Self { client, urls, admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)? })
+    }
+}
+
 impl ConnectionOptions {
     /// `list_local_urls` selects the nodes of a local cluster, and applies without `--url`.
     pub fn resolve_connection(self, list_local_urls: fn(Manifest) -> Vec<String>) -> anyhow::Result<Connection> {

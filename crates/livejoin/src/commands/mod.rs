@@ -6,6 +6,7 @@ mod codegen;
 mod completions;
 mod connection;
 mod demo;
+mod dev;
 mod primary_client;
 mod status;
 mod subscribe;
@@ -20,6 +21,8 @@ use crate::logging::LoggingOptions;
 pub enum Command {
     /// Start a temporary cluster with data and traffic, and serve a live board as a web page
     Demo(demo::DemoOptions),
+    /// Run a small cluster for development, which deploys each edit of the queries and writes their types
+    Dev(dev::DevOptions),
     /// Run a replicated cluster on this machine, one process per node
     Up(ClusterOptions),
     /// Check an application directory, and optionally a PostgreSQL database, for errors
@@ -68,6 +71,7 @@ pub enum Command {
 pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => demo::run_demo(&options, logging).await,
+        Command::Dev(options) => dev::run_dev(options, logging).await,
         Command::Up(options) => up::run_up(&options, logging).await,
         Command::Check(options) => application::check_application(&options).await,
         Command::Explain(options) => application::explain_queries(&options).await,

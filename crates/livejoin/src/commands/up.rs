@@ -10,10 +10,7 @@ use livejoin_sql::{ApplicationSource, BreakingChanges};
 use super::admin::deploy_files;
 use super::connection::Connection;
 use super::primary_client::{Refusal, find_active_primary};
-use crate::local::{
-    ADMIN_TOKEN_VARIABLE, ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME,
-    read_secret,
-};
+use crate::local::{ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME};
 use crate::logging::{LogFormat, LoggingOptions};
 
 /// In the data directory: the files that `--app` had when `up` last deployed it. Only other files are an edit, so a
@@ -66,11 +63,7 @@ async fn deploy_edit(
     primary_urls: Vec<String>,
     source: &ApplicationSource,
 ) -> anyhow::Result<()> {
-    let connection = Connection {
-        client: reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?,
-        urls: primary_urls,
-        admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)?,
-    };
+    let connection = Connection::open_local(data_directory, primary_urls)?;
     let deploy = async {
         let primary = find_active_primary(&connection).await?;
         let result = deploy_files(&primary, source, &[], false).await;
@@ -95,7 +88,7 @@ fn record_files(data_directory: &Path, source: &ApplicationSource) -> anyhow::Re
     fs::write(&path, serde_json::to_vec(source)?).with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn format_summary(manifest: &Manifest, data_directory: &Path) -> String {
+pub(super) fn format_summary(manifest: &Manifest, data_directory: &Path) -> String {
     let secrets_path = data_directory.join(SECRETS_FILE_NAME);
     format!(
         "\nlivejoin is ready with {} nodes. Ctrl-C stops it.\n\n  \

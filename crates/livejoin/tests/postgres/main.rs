@@ -7,6 +7,7 @@ mod collations;
 mod connection_strings;
 mod database;
 mod deploys;
+mod dev;
 mod expected_failures;
 mod faults;
 mod freshness;
