@@ -4,7 +4,8 @@ import { LiveError, wrapError } from "./error.js";
 import { RawJson, parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
 import { MUTATION_QUERY, type MutateOptions, PendingMutations } from "./mutations.js";
-import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
+import { type PreloadedResult, filterPreloadedResult } from "./preloaded-result.js";
+import { type Column, type ServerMessage, compareVersions, serializeParams } from "./protocol.js";
 import { RequestQueue } from "./request-queue.js";
 import { ResumeBuffer } from "./resume-buffer.js";
 import { buildRowFactory } from "./rows.js";
@@ -48,6 +49,8 @@ export interface ClientOptions {
   readonly suspension?: boolean;
   /** The longest silence of a working gateway while the tab is visible: 1,000 to 30,000. The default is 5,000. */
   readonly heartbeatIntervalMs?: number;
+  /** The rows of ended subscriptions that are kept, to be shown at once and resumed. The default is 10,000. */
+  readonly cachedRowCountMax?: number;
 }
 
 export interface FetchOptions {
@@ -61,6 +64,9 @@ interface QueryAnswer {
   log_tag: number;
   columns: Column[];
   rows: Json[][];
+  /** With `resumable`. */
+  handle?: string;
+  keys?: string[];
   stale?: Staleness;
 }
 
@@ -73,13 +79,10 @@ export class LiveClient {
   readonly #socketClass: WebSocketConstructor | undefined;
   readonly #suspension: boolean;
   readonly #heartbeatIntervalMs: number;
-  readonly #store = new ResultStore(() => this.#scheduleRequests());
-  readonly #answerOrder = new AnswerOrder(this.#store.seenVersion);
+  readonly #store: ResultStore;
+  readonly #answerOrder: AnswerOrder;
   readonly #waiters = new VersionWaiters();
-  readonly #mutations = new PendingMutations(this.#store, {
-    finishChange: () => this.#finishChange(),
-    startRoundTrip: () => this.#connection?.isOpen && this.#connection.sendMessage({ type: "describe" }),
-  });
+  readonly #mutations: PendingMutations;
   readonly #listeners = new Listeners<undefined>();
   readonly #requestQueue = new RequestQueue(() => this.#scheduleRequests());
   #resumeBuffer = new ResumeBuffer();
@@ -92,11 +95,26 @@ export class LiveClient {
   #moveTimer: ReturnType<typeof setTimeout> | undefined;
   #areRequestsScheduled = false;
 
-  constructor({ url, token, WebSocket, suspension = true, heartbeatIntervalMs = 5_000 }: ClientOptions) {
+  constructor({
+    url,
+    token,
+    WebSocket,
+    suspension = true,
+    heartbeatIntervalMs = 5_000,
+    cachedRowCountMax = 10_000,
+  }: ClientOptions) {
     this.#urls = [url].flat().map(parseGatewayUrl);
     if (this.#urls.length === 0) throw new TypeError("url is an empty list");
     if (!Number.isInteger(heartbeatIntervalMs) || heartbeatIntervalMs < 1_000 || heartbeatIntervalMs > 30_000)
       throw new RangeError(`heartbeatIntervalMs must be an integer from 1000 to 30000, got ${heartbeatIntervalMs}`);
+    if (!(cachedRowCountMax >= 0))
+      throw new RangeError(`cachedRowCountMax must be at least 0, got ${cachedRowCountMax}`);
+    this.#store = new ResultStore(() => this.#scheduleRequests(), cachedRowCountMax);
+    this.#answerOrder = new AnswerOrder(this.#store.seenVersion);
+    this.#mutations = new PendingMutations(this.#store, {
+      finishChange: () => this.#finishChange(),
+      startRoundTrip: () => this.#connection?.isOpen && this.#connection.sendMessage({ type: "describe" }),
+    });
     this.#suspension = suspension;
     this.#heartbeatIntervalMs = heartbeatIntervalMs;
     this.#tokens = new TokenCache(token);
@@ -111,6 +129,7 @@ export class LiveClient {
     query: Query<Params, Row>,
     params: NoInfer<Params>,
     listener: (result: QueryResult<Row>) => void,
+    { preloaded }: { readonly preloaded?: PreloadedResult<NoInfer<Row>> } = {},
   ): Unsubscribe {
     const paramsJson = serializeParams(params);
     const untypedListener = listener as (result: QueryResult) => void;
@@ -119,12 +138,13 @@ export class LiveClient {
       return () => undefined;
     }
     this.#connect();
-    const unsubscribe = this.#store.addListener(query, paramsJson, untypedListener);
+    const initialResult = filterPreloadedResult(preloaded as PreloadedResult | undefined, query, paramsJson);
+    const unsubscribe = this.#store.addListener(query, paramsJson, untypedListener, initialResult);
     callListener(untypedListener, this.#store.getResult(query, paramsJson));
     return unsubscribe;
   }
 
-  /** Returns the current result. It does not subscribe, so a query without a subscription is `loading`. */
+  /** Returns the current result. It does not subscribe, so a query without a subscription is `loading`, or `stale` from the cache. */
   getResult<Params extends object, Row = UntypedRow>(
     query: Query<Params, Row>,
     params: NoInfer<Params>,
@@ -137,16 +157,23 @@ export class LiveClient {
   async fetchRows<Params extends object, Row = UntypedRow>(
     query: Query<Params, Row>,
     params: NoInfer<Params>,
-    { minimumVersion, signal }: FetchOptions = {},
+    options: FetchOptions = {},
   ): Promise<{ version: Version; rows: Row[]; staleness?: Staleness }> {
-    // A repeated request must not see a later mutation of `params`.
-    const request = { query, params: new RawJson(serializeParams(params)), minimum_version: minimumVersion };
-    const answer = await runAbortable(
-      () => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal)),
-      signal,
-    );
+    const answer = await this.#fetchAnswer(query, serializeParams(params), options);
     const rows = answer.rows.map(buildRowFactory(answer.columns)) as Row[];
     return { version: answer.version, rows, ...(answer.stale && { staleness: answer.stale }) };
+  }
+
+  /** As `fetchRows`, for server rendering. A subscription that is given the result shows it at once, and resumes from it. */
+  async preloadQuery<Params extends object, Row = UntypedRow>(
+    query: Query<Params, Row>,
+    params: NoInfer<Params>,
+    options: FetchOptions = {},
+  ): Promise<PreloadedResult<Row>> {
+    const paramsJson = serializeParams(params);
+    const { version, handle, columns, keys, rows } = await this.#fetchAnswer(query, paramsJson, options, true);
+    if (handle === undefined || !keys) throw new LiveError("protocol_violation", "the gateway's answer has no handle");
+    return { query, paramsJson, version, handle, columns, keys, rows: rows.map(buildRowFactory(columns)) as Row[] };
   }
 
   /**
@@ -159,7 +186,8 @@ export class LiveClient {
       throw new TypeError(`version must be [timeline, position], got ${JSON.stringify(version)}`);
     this.#connect();
     this.#scheduleRequests();
-    return this.#waiters.addWaiter(version, signal);
+    await this.#waiters.addWaiter(version, signal);
+    this.#store.cache.deleteValues(({ hold }) => compareVersions(hold.version, version) < 0);
   }
 
   /**
@@ -174,6 +202,7 @@ export class LiveClient {
 
   /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
   async refreshToken(): Promise<void> {
+    this.#store.cache.deleteValues();
     this.#tokens.requestRefresh();
     await (this.#connection?.refreshToken() ?? this.#tokens.getToken());
   }
@@ -204,6 +233,11 @@ export class LiveClient {
     this.#connection = undefined;
     this.#mutations.close(createClosedError());
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
+  }
+
+  #fetchAnswer(query: string, paramsJson: string, { minimumVersion, signal }: FetchOptions, resumable?: true) {
+    const request = { query, params: new RawJson(paramsJson), minimum_version: minimumVersion, resumable };
+    return runAbortable(() => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal)), signal);
   }
 
   async #requestAnswer(request: object, signal: AbortSignal | undefined): Promise<QueryAnswer> {
@@ -339,6 +373,7 @@ export class LiveClient {
     this.#state = state;
     this.#resetConnectionState();
     this.#store.handleDisconnect(error, isRefusal);
+    if (isRefusal) this.#store.cache.deleteValues();
     if (isRefusal) this.#waiters.rejectWaiters(error);
     else this.#waiters.forgetRequests();
     this.#finishChange();

@@ -76,6 +76,7 @@ export class PendingMutations {
     optimistic?.((query, editRows) => {
       edits.push({ id: `optimistic:${sequence}:${edits.length}`, query, editRows: editRows as Edit["editRows"] });
     });
+    this.#store.cache.deleteValues(({ query }) => edits.some((edit) => edit.query === query));
     clearTimeout(this.#unsubscribeTimer);
     this.#unsubscribe ??= this.#store.addListener(MUTATION_QUERY, this.#formatParams(), () => undefined);
     return new Promise((resolve, reject) => {

@@ -17,15 +17,28 @@ import {
 
 import type { LiveClient } from "./client.js";
 import { type InheritedRows, applyInheritedRows, matchRows } from "./inherited-rows.js";
-import { RawJson } from "./json.js";
+import { type PreloadedResult, filterPreloadedResult } from "./preloaded-result.js";
 import { serializeParams } from "./protocol.js";
-import { LOADING_RESULT } from "./store.js";
-import type { ConnectionState, ListResult, Query, QueryResult, UntypedRow, Version } from "./types.js";
+import {
+  EMPTY_SOURCE,
+  type PreviousResult,
+  type QuerySource,
+  createQuerySource,
+  waitForResult,
+} from "./query-source.js";
+import type { ConnectionState, ListResult, Query, QueryResult, RowsResult, UntypedRow, Version } from "./types.js";
 
 const ClientContext = createContext<LiveClient | undefined>(undefined);
 const SERVER_CONNECTION_STATE: ConnectionState = { status: "idle" };
 /** React 18 warns about a layout effect on a server. */
 const useClientLayoutEffect = typeof window === "undefined" ? useEffect : useLayoutEffect;
+
+export interface QueryOptions<Row = UntypedRow> {
+  /** From `preloadQuery`. It is rendered on the server and resumed in the tab. One of other parameters is ignored. */
+  readonly preloaded?: PreloadedResult<Row>;
+  /** While new `params` load, returns the previous rows as `stale`, instead of `loading`. */
+  readonly keepPreviousData?: boolean;
+}
 
 /** Makes `client` available to the hooks. Create the client outside of components, so that it outlives renders. */
 export function LiveProvider({ client, children }: { client: LiveClient; children?: ReactNode }): ReactElement {
@@ -41,23 +54,49 @@ export function useLiveClient(): LiveClient {
 /**
  * Returns the query's result, and renders again when it changes. All results of one render are at the same version.
  *
- * `params` is compared by value. With `null` nothing is subscribed, and the result is `loading`, as it is on a server.
+ * `params` is compared by value. With `null` nothing is subscribed, and the result is `loading`, as it is on a server
+ * without `preloaded`.
  */
 export function useLiveQuery<Params extends object, Row = UntypedRow>(
   query: Query<Params, Row>,
   params: NoInfer<Params> | null,
+  options: QueryOptions<NoInfer<Row>> = {},
 ): QueryResult<Row> {
+  const { subscribe, getResult, serverResult } = useQuerySource(query, params, options as QueryOptions);
+  return useStoreValue(subscribe, getResult, serverResult) as QueryResult<Row>;
+}
+
+/**
+ * As `useLiveQuery`, but suspends while the result is `loading`, and throws its error. A server without `preloaded` renders the
+ * fallback.
+ */
+export function useSuspenseLiveQuery<Params extends object, Row = UntypedRow>(
+  query: Query<Params, Row>,
+  params: NoInfer<Params>,
+  options: QueryOptions<NoInfer<Row>> = {},
+): RowsResult<Row> {
+  const source = useQuerySource(query, params, options as QueryOptions);
+  const result = useStoreValue(source.subscribe, source.getResult, source.serverResult);
+  if (result.status === "error") throw result.error;
+  if (result.status !== "loading") return result as RowsResult<Row>;
+  if (source === EMPTY_SOURCE) throw new TypeError(`params of query "${query}" must be an object`);
+  if (typeof window === "undefined")
+    throw new Error(`query "${query}" is not preloaded, so only the browser renders it`);
+  // eslint-disable-next-line @typescript-eslint/only-throw-error -- React 18 and Preact lack `use`.
+  throw waitForResult(source);
+}
+
+function useQuerySource(query: string, params: object | null, options: QueryOptions): QuerySource {
   const client = useLiveClient();
   const paramsJson = serializeHookParams(params);
-  const store = useMemo(() => {
-    if (paramsJson === null) return { subscribe: () => () => undefined, getResult: () => LOADING_RESULT };
-    const stableParams = new RawJson(paramsJson) as Params;
-    return {
-      subscribe: (listener: () => void) => client.subscribe(query, stableParams, listener),
-      getResult: () => client.getResult(query, stableParams),
-    };
-  }, [client, query, paramsJson]);
-  return useStoreValue<QueryResult<Row>>(store.subscribe, store.getResult, LOADING_RESULT);
+  const preloaded = filterPreloadedResult(options.preloaded, query, paramsJson);
+  const keepsRows = options.keepPreviousData === true && paramsJson !== null;
+  // eslint-disable-next-line react-hooks/exhaustive-deps -- The rows of another client or query must not be kept.
+  const previous = useMemo((): PreviousResult | undefined => (keepsRows ? {} : undefined), [client, query, keepsRows]);
+  return useMemo(
+    () => (paramsJson === null ? EMPTY_SOURCE : createQuerySource(client, query, paramsJson, preloaded, previous)),
+    [client, query, paramsJson, preloaded, previous],
+  );
 }
 
 /**
@@ -70,6 +109,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   query: Query<Params, Row>,
   params: NoInfer<Omit<Params, "limit">> | null,
   pageSize: number,
+  options: QueryOptions<NoInfer<Row>> = {},
 ): ListResult<Row> {
   if (!Number.isInteger(pageSize) || pageSize < 1)
     throw new RangeError(`pageSize must be a positive integer, got ${pageSize}`);
@@ -85,7 +125,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   // One additional row shows whether the list continues.
   const addLimit = (rowCount: number) =>
     serializeHookParams(params) === null ? null : ({ ...params, limit: rowCount + 1 } as Params);
-  const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount));
+  const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount), options);
   const requestedResult = useLiveQuery(query, addLimit(counts.requestedCount));
   const isExtended = counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined;
   if (isExtended) {

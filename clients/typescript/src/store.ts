@@ -11,6 +11,7 @@ import { LiveError } from "./error.js";
 import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
 import { type ListEdits, type ShownRows, computeShownRows } from "./optimistic-rows.js";
+import { CACHED, type PreloadedResult, createCachedResult } from "./preloaded-result.js";
 import {
   type ClientMessage,
   type GatewayLimits,
@@ -19,6 +20,7 @@ import {
   compareVersions,
 } from "./protocol.js";
 import { countSubscribeBytes } from "./request-queue.js";
+import { ResultCache } from "./result-cache.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";
 import { SeenVersion } from "./seen-version.js";
 import type { LoadingResult, QueryResult, ResetEvent, Staleness, Unsubscribe, Version } from "./types.js";
@@ -75,7 +77,11 @@ interface Subscription {
   refusalRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
 }
 
+/** The rows from which a new subscription resumes. */
+type CachedRows = ReturnType<typeof createCachedRows>;
+
 export class ResultStore {
+  readonly cache: ResultCache<CachedRows>;
   version: Version | undefined;
   listEdits: ListEdits = () => [];
   readonly seenVersion = new SeenVersion();
@@ -92,7 +98,8 @@ export class ResultStore {
   #connectionStaleness: Staleness | undefined;
 
   /** `scheduleRequests` is called when `takeRequests` has something new to return. */
-  constructor(scheduleRequests: () => void) {
+  constructor(scheduleRequests: () => void, cachedRowCountMax = 0) {
+    this.cache = new ResultCache(cachedRowCountMax);
     this.#scheduleRequests = scheduleRequests;
   }
 
@@ -129,7 +136,8 @@ export class ResultStore {
   }
 
   getResult(query: string, paramsJson: string): QueryResult {
-    return this.#subscriptionsByKey.get(formatKey(query, paramsJson))?.result ?? LOADING_RESULT;
+    const key = formatKey(query, paramsJson);
+    return (this.#subscriptionsByKey.get(key) ?? this.cache.getValue(key))?.result ?? LOADING_RESULT;
   }
 
   /** Returns the version of the server's rows, if the result has rows. */
@@ -149,9 +157,15 @@ export class ResultStore {
     for (const subscription of this.#subscriptionsByKey.values()) this.#publishRows(subscription);
   }
 
-  addListener(query: string, paramsJson: string, listener: (result: QueryResult) => void): Unsubscribe {
+  addListener(
+    query: string,
+    paramsJson: string,
+    listener: (result: QueryResult) => void,
+    preloaded?: PreloadedResult,
+  ): Unsubscribe {
     const key = formatKey(query, paramsJson);
-    const subscription = this.#subscriptionsByKey.get(key) ?? this.#createSubscription(key, query, paramsJson);
+    const subscription =
+      this.#subscriptionsByKey.get(key) ?? this.#createSubscription(key, query, paramsJson, preloaded);
     clearTimeout(subscription.removalTimer);
     // The result is read at the call, since an earlier listener may have replaced it through `retry` or `close`.
     const removeListener = subscription.listeners.add(() => listener(subscription.result));
@@ -194,7 +208,7 @@ export class ResultStore {
     this.seenVersion.recordConnectionVersion(version);
     const unreachedVersion = this.seenVersion.getUnreachedVersion();
     for (const { subscription, delta, rowSet } of changes) {
-      if (!subscription.rowSet && unreachedVersion)
+      if ((!subscription.rowSet || subscription.hold?.staleness === CACHED) && unreachedVersion)
         subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
       subscription.rowSet = rowSet;
       subscription.isRequestRepeated = false;
@@ -356,9 +370,17 @@ export class ResultStore {
     return entries;
   }
 
-  #createSubscription(key: string, query: string, paramsJson: string): Subscription {
+  #createSubscription(key: string, query: string, paramsJson: string, preloaded?: PreloadedResult): Subscription {
     const [params, listeners] = [new RawJson(paramsJson), new Listeners<undefined>()];
     const subscription = { key, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
+    const candidates = [
+      this.cache.takeValue(key),
+      preloaded && createCachedRows(preloaded, preloaded, preloaded.version),
+    ];
+    const [newestRows] = candidates
+      .filter((it) => it !== undefined)
+      .sort((left, right) => compareVersions(right.hold.version, left.hold.version));
+    this.#publishRows(Object.assign(subscription, newestRows));
     this.#subscriptionsByKey.set(key, subscription);
     this.#scheduleRequests();
     return subscription;
@@ -393,7 +415,12 @@ export class ResultStore {
     };
   }
 
-  #removeSubscription({ key, id, refusalRetry, deployRetryTimer, removalTimer }: Subscription): void {
+  #removeSubscription(subscription: Subscription): void {
+    const { key, query, id, handle, rowSet, shownRows, refusalRetry, deployRetryTimer, removalTimer } = subscription;
+    const version = (subscription.hold ?? this).version;
+    // Rows with pending edits would lack them later.
+    if (rowSet && shownRows?.edited === rowSet && handle !== undefined && version)
+      this.cache.addValue(key, createCachedRows({ query, handle }, rowSet, version), rowSet.rows.length);
     clearTimeout(deployRetryTimer);
     clearTimeout(removalTimer);
     clearTimeout(refusalRetry?.timer);
@@ -449,6 +476,10 @@ export class ResultStore {
     subscription.result = result;
     this.#changedSubscriptions.add(subscription);
   }
+}
+
+function createCachedRows({ query, handle }: { query: string; handle: string }, rowSet: RowSet, version: Version) {
+  return { query, handle, rowSet, hold: { version, staleness: CACHED }, result: createCachedResult(rowSet) };
 }
 
 function cancelDeployRetry(subscription: Subscription): void {

@@ -36,9 +36,11 @@ export interface LoadingResult {
   readonly error?: undefined;
 }
 
-/** `disconnected` is the client's own. The others are those of the protocol, which may gain more. */
+/** The first three are the client's own. The others are those of the protocol, which may gain more. */
 export type StaleCause =
   | "disconnected"
+  | "cached"
+  | "previous_params"
   | "upstream_disconnected"
   | "upstream_loading"
   | "upstream_behind"

@@ -1,8 +1,16 @@
 // @vitest-environment happy-dom
 
-import { LiveProvider, useConnectionState, useLiveList, useLiveQuery } from "livejoin/react";
-import { Profiler, type ReactNode, StrictMode, act, memo } from "react";
-import { createRoot } from "react-dom/client";
+import type { PreloadedResult } from "livejoin";
+import {
+  LiveProvider,
+  type QueryOptions,
+  useConnectionState,
+  useLiveList,
+  useLiveQuery,
+  useSuspenseLiveQuery,
+} from "livejoin/react";
+import { Component, Profiler, type ReactNode, StrictMode, Suspense, act, memo } from "react";
+import { createRoot, hydrateRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 
@@ -11,8 +19,8 @@ import { buildChange, buildResult, createFakeClient } from "./support/fake-gatew
 vi.stubGlobal("IS_REACT_ACT_ENVIRONMENT", true);
 beforeEach(() => void vi.useFakeTimers());
 
-function Values({ query, params = {} }: { query: string; params?: object | null }) {
-  const { status, rows } = useLiveQuery(query, params);
+function Values({ query, params = {}, ...options }: { query: string; params?: object | null } & QueryOptions) {
+  const { status, rows } = useLiveQuery(query, params, options);
   return `[${status}${rows ? ` ${JSON.stringify(rows.map((row) => row.value))}` : ""}]`;
 }
 
@@ -209,4 +217,84 @@ test("untyped arguments of a hook never make the message malformed", async () =>
       { id: 3, query: "", params: {} },
     ],
   });
+});
+
+const PRELOADED: PreloadedResult = {
+  query: "first",
+  paramsJson: "{}",
+  version: [1, 4],
+  handle: "preloaded",
+  columns: [{ name: "value", type: "bigint" }],
+  keys: ["k0"],
+  rows: [{ value: 3 }],
+};
+
+test("a preloaded result is in the server's HTML, hydrates, and goes live by a resume", async () => {
+  const { client, acceptSocket } = createFakeClient();
+  const page = (
+    <LiveProvider client={client}>
+      <Values query="first" preloaded={PRELOADED} />
+      <Values query="first" params={{ id: 2 }} preloaded={PRELOADED} />
+    </LiveProvider>
+  );
+  const container = document.createElement("div");
+  container.innerHTML = renderToString(page);
+  // The server's client serves other users too.
+  expect([container.textContent, client.getResult("first", {}).status]).toEqual(["[stale [3]][loading]", "loading"]);
+  const onRecoverableError = vi.fn();
+  const root = await act(() => hydrateRoot(container, page, { onRecoverableError }));
+  onTestFinished(() => act(() => root.unmount()));
+  const socket = await act(acceptSocket);
+  const resume = { handle: "preloaded", version: [1, 4] };
+  expect((await socket.takeMessages()).at(-1)).toMatchObject({ subscriptions: [{ id: 1, resume }, { id: 2 }] });
+  expect(container.textContent).toBe("[stale [3]][loading]");
+  act(() => socket.emitSubscribed([1, 5], { ...buildChange(1, 4), resumed: true }, buildResult(2)));
+  expect([container.textContent, onRecoverableError.mock.calls]).toEqual(["[live [4]][live []]", []]);
+});
+
+test("keepPreviousData shows the previous rows until the next result or error", async () => {
+  const createValues = (id: number, query = "first") => <Values query={query} params={{ id }} keepPreviousData />;
+  const { commits, socket, renderChildren } = await renderClient(createValues(1));
+  act(() => socket.emitSubscribed([1, 1], buildResult(1, 1)));
+  for (const id of [2, 3]) renderChildren(createValues(id));
+  await socket.takeMessages();
+  act(() => socket.emitSubscribed([1, 1], buildResult(2, 2), buildResult(3, 3)));
+  renderChildren(createValues(4));
+  await socket.takeMessages();
+  act(() => socket.emitMessage({ type: "error", id: 4, code: "invalid_params", message: "" }));
+  for (const values of [createValues(5), createValues(3), createValues(3, "second")]) renderChildren(values);
+  expect(commits.filter((text, index) => text !== commits[index - 1]).join("")).toBe(
+    "[loading][live [1]][stale [1]][live [3]][stale [3]][error][loading][live [3]][loading]",
+  );
+});
+
+class ErrorBoundary extends Component<{ children: ReactNode }, { message?: string }> {
+  override state: { message?: string } = {};
+  static getDerivedStateFromError = ({ message }: Error) => ({ message });
+  override render = () => this.state.message ?? this.props.children;
+}
+
+function SuspendedValues() {
+  return JSON.stringify(useSuspenseLiveQuery("first", {}).rows.map((row) => row.value));
+}
+
+test("the Suspense hook suspends until the first result, and throws an error", async () => {
+  const logError = vi.spyOn(console, "error").mockImplementation(() => undefined);
+  onTestFinished(() => logError.mockRestore());
+  const { container, socket } = await renderClient(
+    <ErrorBoundary>
+      <Suspense fallback="waiting">
+        <SuspendedValues />
+      </Suspense>
+    </ErrorBoundary>,
+  );
+  await act(() => vi.advanceTimersByTimeAsync(3_000));
+  expect(container.textContent).toBe("waiting");
+  socket.emitSubscribed([1, 1], buildResult(1, 5));
+  await act(() => vi.advanceTimersByTimeAsync(0));
+  await act(() => vi.advanceTimersByTimeAsync(3_000));
+  act(() => socket.emitUpdate([1, 2], buildChange(1, 6)));
+  expect(container.textContent).toBe("[6]");
+  act(() => socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "access ended" }));
+  expect(container.textContent).toBe("access ended");
 });
