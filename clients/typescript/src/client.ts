@@ -64,9 +64,8 @@ interface QueryAnswer {
   log_tag: number;
   columns: Column[];
   rows: Json[][];
-  /** With `resumable`. */
+  /** A gateway of an earlier release omits it. */
   handle?: string;
-  keys?: string[];
   stale?: Staleness;
 }
 
@@ -171,8 +170,9 @@ export class LiveClient {
     options: FetchOptions = {},
   ): Promise<PreloadedResult<Row>> {
     const paramsJson = serializeParams(params);
-    const { version, handle, columns, keys, rows } = await this.#fetchAnswer(query, paramsJson, options, true);
-    if (handle === undefined || !keys) throw new LiveError("protocol_violation", "the gateway's answer has no handle");
+    const { version, handle = "", columns, rows } = await this.#fetchAnswer(query, paramsJson, options);
+    // The compact protocol names rows by index, so any keys do.
+    const keys = rows.map((_, index) => `preloaded:${index}`);
     return { query, paramsJson, version, handle, columns, keys, rows: rows.map(buildRowFactory(columns)) as Row[] };
   }
 
@@ -235,8 +235,8 @@ export class LiveClient {
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
   }
 
-  #fetchAnswer(query: string, paramsJson: string, { minimumVersion, signal }: FetchOptions, resumable?: true) {
-    const request = { query, params: new RawJson(paramsJson), minimum_version: minimumVersion, resumable };
+  #fetchAnswer(query: string, paramsJson: string, { minimumVersion, signal }: FetchOptions) {
+    const request = { query, params: new RawJson(paramsJson), minimum_version: minimumVersion };
     return runAbortable(() => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal)), signal);
   }
 

@@ -25,7 +25,11 @@ async function commitMutation(mutationId: string, sql: string, values: unknown[]
 }
 
 export async function insertTodo(mutationId: string, id: string, title: string): Promise<void> {
-  await commitMutation(mutationId, "INSERT INTO todos (id, owner, title) VALUES ($1, $2, $3)", [id, getUserId(), title]);
+  await commitMutation(mutationId, "INSERT INTO todos (id, owner, title) VALUES ($1, $2, $3)", [
+    id,
+    getUserId(),
+    title,
+  ]);
 }
 
 export async function setTodoDone(mutationId: string, id: string, isDone: boolean): Promise<void> {

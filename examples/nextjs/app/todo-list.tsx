@@ -17,7 +17,11 @@ export function TodoList({ preloadedTodos, preloadedCount }: Props) {
   const [includesDone, setIncludesDone] = useState(true);
   const [title, setTitle] = useState("");
   const [writeError, setWriteError] = useState<string>();
-  const todos = useLiveQuery(queries.todos, { includes_done: includesDone }, { preloaded: preloadedTodos, keepPreviousData: true });
+  const todos = useLiveQuery(
+    queries.todos,
+    { includes_done: includesDone },
+    { preloaded: preloadedTodos, keepPreviousData: true },
+  );
   const openCount = useLiveQuery(queries.open_count, {}, { preloaded: preloadedCount });
 
   function sendWrite(optimistic: (editQuery: EditQuery) => void, send: (mutationId: string) => Promise<void>) {
@@ -55,7 +59,13 @@ export function TodoList({ preloadedTodos, preloadedCount }: Props) {
     <main data-status={todos.status}>
       <h1>Open: {openCount.rows?.[0]?.count}</h1>
       <form onSubmit={addTodo}>
-        <input aria-label="New todo" required maxLength={200} value={title} onChange={(event) => setTitle(event.target.value)} />
+        <input
+          aria-label="New todo"
+          required
+          maxLength={200}
+          value={title}
+          onChange={(event) => setTitle(event.target.value)}
+        />
         <button>Add</button>
       </form>
       <label>

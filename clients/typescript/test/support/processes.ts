@@ -1,6 +1,6 @@
 /** Runs the real `livejoin` binary, from `LIVEJOIN_BINARY` or else from Cargo's debug directory. */
 
-import { execFileSync, spawn } from "node:child_process";
+import { type SpawnOptions, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { resolve } from "node:path";
@@ -10,19 +10,25 @@ import puppeteer from "puppeteer-core";
 export const PACKAGE_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const BINARY_PATH = process.env.LIVEJOIN_BINARY ?? resolve(PACKAGE_DIRECTORY, "../../target/debug/livejoin");
 
-/** Starts the binary, and waits until its standard error matches `readyPattern`. */
+/** Starts the binary, and waits until its output matches `readyPattern`. */
 export async function startLivejoin(args: string[], readyPattern: RegExp, env: NodeJS.ProcessEnv = {}) {
   if (!existsSync(BINARY_PATH)) throw new Error(`${BINARY_PATH} does not exist; run "cargo build -p livejoin"`);
-  const child = spawn(BINARY_PATH, args, { env, stdio: ["ignore", "ignore", "pipe"] });
+  return startProgram(BINARY_PATH, args, readyPattern, { env });
+}
+
+/** Starts `program`, and waits until its output matches `readyPattern`. */
+export async function startProgram(program: string, args: string[], readyPattern: RegExp, options: SpawnOptions) {
+  const child = spawn(program, args, { ...options, stdio: ["ignore", "pipe", "pipe"] });
   const exit = once(child, "exit");
   process.once("exit", () => child.kill());
   let output = "";
   const match = await new Promise<RegExpExecArray>((resolve, reject) => {
-    child.stderr.on("data", (chunk) => {
+    function handleChunk(chunk: unknown) {
       const match = readyPattern.exec((output += String(chunk)));
       if (match) resolve(match);
-    });
-    exit.then(() => reject(new Error(`livejoin ${args.join(" ")} exited:\n${output}`)), reject);
+    }
+    for (const stream of [child.stdout, child.stderr]) stream.on("data", handleChunk);
+    exit.then(() => reject(new Error(`${program} ${args.join(" ")} exited:\n${output}`)), reject);
   });
   async function stopProcess(): Promise<void> {
     child.kill();

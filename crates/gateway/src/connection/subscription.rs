@@ -315,6 +315,11 @@ impl Subscription {
             body.extend_from_slice(br#","stale":"#);
             append_json(&mut body, &Staleness::from(cause));
         }
+        if let Some(change) = services.engines.read_changes(self.result, version).1.last() {
+            body.extend_from_slice(br#","handle":""#);
+            body.extend_from_slice(&change.handle.encode_text());
+            body.push(b'"');
+        }
         body.extend_from_slice(br#","columns":"#);
         body.extend_from_slice(&self.query.columns_json);
         body.extend_from_slice(br#","rows":"#);

@@ -197,8 +197,8 @@ impl QueryFacts {
         }
         let facts: Vec<_> = arguments.iter().map(|argument| self.visit_expression(argument)).collect();
         let common = ValueFacts::intersect(facts.iter().copied());
-        if let Some(json_type) = self.json_types.add_object(function, arguments, &facts) {
-            return ValueFacts { json_type, ..ValueFacts::from_nullability(true) };
+        if let Some(facts) = self.json_types.infer_call(function, arguments, &facts) {
+            return facts;
         }
         match function {
             Function::Coalesce

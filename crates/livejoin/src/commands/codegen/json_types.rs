@@ -63,23 +63,35 @@ impl JsonTypes {
         JsonType::Array(self.add_type(format!("readonly ({})[]", self.format_member(element_type, element))))
     }
 
-    /// Returns `None` unless the call builds an object, and `JsonType::Any` unless its keys are distinct constants.
-    pub fn add_object(&mut self, function: &Function, arguments: &[Scalar], facts: &[ValueFacts]) -> Option<JsonType> {
+    /// Returns `None` unless the call builds an object or converts a value. An object has a type only if its keys are distinct constants.
+    pub fn infer_call(
+        &mut self,
+        function: &Function,
+        arguments: &[Scalar],
+        facts: &[ValueFacts],
+    ) -> Option<ValueFacts> {
         let name = match function {
             Function::Builtin(builtin) => builtin.get_name(),
             Function::Configured(configured) => configured.get_name(),
             _ => return None,
         };
+        if let ("to_json" | "to_jsonb", [facts]) = (name, facts) {
+            return Some(ValueFacts { is_safe_integer: false, ..*facts });
+        }
         OBJECT_CONSTRUCTORS.contains(&name).then_some(())?;
+        let object = ValueFacts { is_not_null: true, ..ValueFacts::default() };
         let (mut keys, mut members) = (Vec::new(), Vec::new());
         for (pair, facts) in arguments.chunks_exact(2).zip(facts.chunks_exact(2)) {
             let Some(key) = read_text_literal(&pair[0]).filter(|key| !keys.contains(key)) else {
-                return Some(JsonType::Any);
+                return Some(object);
             };
             keys.push(key);
             members.push(format!("readonly {}: {}", format_key(key), self.format_member(&pair[1].data_type, facts[1])));
         }
-        Some(JsonType::Object(self.add_type(format!("{{ {} }}", members.join("; ")))))
+        Some(ValueFacts {
+            json_type: JsonType::Object(self.add_type(format!("{{ {} }}", members.join("; ")))),
+            ..object
+        })
     }
 
     fn format_member(&self, data_type: &DataType, facts: ValueFacts) -> String {

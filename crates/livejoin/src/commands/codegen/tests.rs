@@ -165,7 +165,7 @@ fn describe_the_json_that_a_query_builds() {
             owner: { readonly id: livejoin.Int64; readonly name: string } | null;
             issues: readonly ({ readonly cost: livejoin.JsonNumber | livejoin.Float | null; readonly "is open": boolean; readonly more: { readonly tags: readonly (string | null)[]; readonly settings: livejoin.Json } })[];
             points: readonly (number)[] | null;
-            whole: livejoin.Json | null;
+            whole: { readonly id: livejoin.Int64; readonly name: string; readonly settings: livejoin.Json };
             computed_key: livejoin.Json;
             repeated_key: livejoin.Json;
             either: livejoin.Json;
