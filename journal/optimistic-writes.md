@@ -18,7 +18,8 @@ new code, and neither protocol has a new message.
 None of these was built. The writers store no second copy: the id's system row has the hidden row's key and partition, so its expiry deletes both. A backup lacks the hidden rows.
 
 **The client's rule.** A result shows a mutation's edits exactly if its version is known to be below the commit's. That covers suspended results, which have their own version.
-The first write does not wait for the subscription. If an update overtakes that, the affected results keep their rows and are `stale` until it is answered.
+The first write does not wait for the subscription. If an update overtakes that, all results keep their rows, as `stale`, until it is answered. At first only the edited results waited, and the demo's frame check
+found cards and counts at different versions.
 A response without a commit is detected by the staleness promise: a round trip that starts 3 s after the response and finds the results live proves the id's absence.
 
 **Cost.** One view for each tab that has written in the last minute, and two more changes in the log for each id.

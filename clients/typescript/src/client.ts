@@ -389,10 +389,10 @@ export class LiveClient {
   }
 
   #finishChange(): void {
+    this.#mutations.advanceMutations();
     this.#sendRequests();
     this.#checkMove();
     this.#updateStaleness();
-    this.#mutations.advanceMutations();
     this.#store.notifyListeners();
     this.#listeners.notify(undefined);
   }

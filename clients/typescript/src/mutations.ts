@@ -136,12 +136,13 @@ export class PendingMutations {
   }
 
   #listEdits(query: string, version: Version): Edit[] | undefined {
+    if (this.#hasFailedSubscription || query === MUTATION_QUERY) return [];
     const unconfirmedEdits: Edit[] = [];
-    for (const { edits, commitVersion, absentVersion } of this.#hasFailedSubscription ? [] : this.#mutations) {
-      const queryEdits = edits.filter((edit) => edit.query === query);
-      if (queryEdits.length === 0 || (commitVersion && compareVersions(version, commitVersion) >= 0)) continue;
+    for (const { edits, commitVersion, absentVersion } of this.#mutations) {
+      if (edits.length === 0 || (commitVersion && compareVersions(version, commitVersion) >= 0)) continue;
+      // Also for a query without edits, so that all results wait at one version.
       if (!commitVersion && (!absentVersion || compareVersions(version, absentVersion) > 0)) return undefined;
-      unconfirmedEdits.push(...queryEdits);
+      unconfirmedEdits.push(...edits.filter((edit) => edit.query === query));
     }
     return unconfirmedEdits;
   }

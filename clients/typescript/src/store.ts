@@ -124,9 +124,12 @@ export class ResultStore {
     return [...this.#subscriptionsById.values()].some(isPostponed);
   }
 
-  /** Returns the version of each result that is suspended or not yet resumed. */
+  /** Returns the version of each result that is suspended, not yet resumed, or waiting for the outcome of a mutation. */
   listHeldVersions(): Version[] {
-    return [...this.#subscriptionsByKey.values()].flatMap(({ hold }) => (hold?.version ? [hold.version] : []));
+    return [...this.#subscriptionsByKey.values()].flatMap(({ hold, rowSet, shownRows }) => {
+      const version = shownRows && shownRows.source !== rowSet ? shownRows.version : hold?.version;
+      return version ? [version] : [];
+    });
   }
 
   listResumingIds(): number[] {

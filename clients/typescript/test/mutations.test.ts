@@ -98,6 +98,19 @@ test("keeps the older rows until it is known whether the newer ones include the 
   expect(states).toEqual(["a 1", "ab 2", "ab (stale) 2 (stale)", "ab 2"]);
 });
 
+test("also keeps the results without edits at that version, and delays waitForVersion", async () => {
+  const { client, socket, states } = await openList();
+  const optimistic = (editQuery: EditQuery) => editQuery("list", (list) => list.update(Boolean, { value: "b" }));
+  client.mutate({ optimistic, send: () => Promise.resolve() }).catch(String);
+  client.waitForVersion([1, 6]).then(() => states.push("reached"), String);
+  await socket.takeMessages();
+  socket.emitUpdate([1, 6], buildInsert("x"), buildCount(2));
+  await runMicrotasks();
+  socket.emitSubscribed([1, 6], NO_COMMITS);
+  await runMicrotasks();
+  expect(states).toEqual(["a 1", "b 1", "b (stale) 1 (stale)", "bb 2", "reached"]);
+});
+
 test("undoes a failed mutation, and keeps the later one", async () => {
   const { socket, states, call, insertValue } = await startInsert();
   insertValue("c");
