@@ -24,6 +24,8 @@ pub(crate) enum SourceError {
     CatalogChanged,
     #[error("a statement waits for an exclusive lock on the table, so the copy is abandoned")]
     LockRequested,
+    #[error("the slot has retained {bytes_max} bytes of WAL during the snapshot")]
+    WalLimit { bytes_max: u64 },
     #[error("a new connection has another server or other settings: {0}")]
     TargetChanged(String),
     #[error("this source is no longer active")]

@@ -15,6 +15,7 @@ pub(crate) struct SourceMetrics {
     pub session_errors: Counter,
     pub waiting_tables: Gauge,
     pub failed_queries: Gauge,
+    pub snapshot_remaining_seconds: Gauge,
     pub is_active: Gauge,
     pub is_streaming: Gauge,
     pub committed_position: Gauge,
@@ -40,6 +41,11 @@ impl SourceMetrics {
             ("is_streaming", "1 while this source follows the replication stream", &self.is_streaming),
             ("waiting_tables", "Tables whose queries wait, as of this source's last deploy", &self.waiting_tables),
             ("failed_queries", "Queries that do not compile, as of this source's last deploy", &self.failed_queries),
+            (
+                "snapshot_remaining_seconds",
+                "Estimate for the running snapshot; -1 if unknown",
+                &self.snapshot_remaining_seconds,
+            ),
             ("committed_position", "Position of the newest known commit", &self.committed_position),
         ] {
             registry.register(name, help, gauge.clone());

@@ -5,6 +5,7 @@
 mod clock;
 mod key_buckets;
 mod key_queue;
+mod load_batch;
 mod log_writer;
 mod mutation_ids;
 mod node;
@@ -18,11 +19,12 @@ mod workers;
 pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_clock};
 pub use key_buckets::KeyBuckets;
 pub use livejoin_sql::withdraw_routings;
+pub use load_batch::{LoadBatch, LoadedTable};
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
 pub use mutation_ids::{MutationId, MutationIds, OpenCommit, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
-pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange};
+pub use routing::{FanOutLimits, LoadRouter, LoadedRow, Router, RoutingDeploy, UpcomingChange};
 pub use staging::{PartitionedRow, TableStage};
 pub use store::{
     RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure, prefetch_memory,

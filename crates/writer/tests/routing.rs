@@ -7,7 +7,7 @@ use livejoin_data::{Change, Datum, PartitionId, Route, Row, Schema, StreamId, Ta
 use livejoin_disk::MemoryDisk;
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{
-    FanOutLimits, Router, RoutingDeploy, RowFile, RowFileConfig, RowStore, UndoLog, withdraw_routings,
+    FanOutLimits, LoadedRow, Router, RoutingDeploy, RowFile, RowFileConfig, RowStore, UndoLog, withdraw_routings,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -184,6 +184,33 @@ impl Model {
         }
     }
 
+    /// Replaces all routings by those that a load of the stored rows computes. Returns how many of them it has abandoned.
+    fn load_routings(&mut self) -> usize {
+        let (mut schema, required) = (Schema::clone(&self.get_schema()), self.application.list_required_routings());
+        let router = self.router.plan_load(&mut schema, &required, |id| self.store.get_row_count(id));
+        let mut commit = Commit { rows: LogRows::new(), changed_keys: BTreeSet::new() };
+        let mut tables = Vec::from_iter(&schema.tables);
+        tables.sort_by_key(|table| router.get_table_rank(table.id));
+        for table in tables {
+            let rows = self.list_rows(table.id);
+            let encode = |row: &Vec<u8>| encode_key(table.primary_key.iter().map(|&index| Row::new(row).get(index)));
+            let keys = Vec::from_iter(rows.iter().map(encode));
+            let rows = Vec::from_iter(keys.iter().zip(&rows).map(|(key, row)| LoadedRow { key, row }));
+            for batch in rows.chunks(3) {
+                router.route_rows(table.id, batch, |stream, LoadedRow { key, row }| {
+                    commit.add_change(stream, Change { position: 0, key, row: Some(row) });
+                });
+            }
+            router.finish_table(table.id);
+        }
+        let abandoned_count = schema.routings.extract_if(.., |it| !router.is_routing_complete(it.id)).count();
+        self.store.set_child_indexes(&schema);
+        self.store.build_child_indexes(usize::MAX);
+        self.history.push(commit.rows);
+        self.deploy_schema(&self.application.clone(), schema);
+        abandoned_count
+    }
+
     fn rewind_log(&mut self) {
         let position = self.history.len().saturating_sub(self.random.random_range(1..20));
         if let Some(schema) = withdraw_routings(&self.get_schema(), position as u64) {
@@ -327,4 +354,22 @@ fn keep_no_stale_row_if_a_failover_precedes_the_removal_of_a_rejected_routing() 
             model.check_routings();
         }
     }
+}
+
+#[test]
+fn compute_the_routings_of_a_load_and_backfill_the_others() {
+    let (mut coverage, mut abandoned_count) = (Coverage::default(), 0);
+    for seed in 0..96 {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, coverage);
+        (0..100).for_each(|_| model.commit_transaction());
+        abandoned_count += model.load_routings();
+        model.check_routings();
+        coverage = std::mem::take(&mut model.coverage);
+        model.deploy_application(&model.application.clone());
+        model.finish_backfills();
+        model.check_routings();
+    }
+    assert!(coverage.checked_row_count > 2000 && coverage.checked_fan_out_row_count > 300, "{coverage:?}");
+    assert!(abandoned_count > 10, "{abandoned_count}");
 }

@@ -2,8 +2,9 @@
 
 use livejoin_test_postgres::postgres::Client;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, get_text};
 use crate::database::{Database, query_integer, query_rows};
+use crate::recorder::Recorder;
 use crate::script::Script;
 
 /// Tables are copied in the order of their names.
@@ -130,4 +131,58 @@ fn scan_a_snapshot_only_once_its_commits_are_visible() {
     let mut script = Script::attach(database, cluster, query_sql);
     script.check_followed("INSERT INTO items VALUES (2, 1)");
     script.check_results();
+}
+
+#[test]
+fn copy_a_large_table_by_ranges_of_one_snapshot() {
+    // The table has grown beyond its statistics.
+    let database = Database::start(
+        "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint, amount integer, padding text);
+        INSERT INTO items SELECT id, id % 7, 1, repeat('x', 1000) FROM generate_series(1, 16000) id; ANALYZE items;
+        INSERT INTO items SELECT id, id % 7, 1, repeat('x', 1000) FROM generate_series(16001, 18000) id;
+        ALTER ROLE postgres SET log_statement = 'all'",
+    );
+    let query_sql = "SELECT count(*)::integer AS row_count, sum(amount)::integer AS amount FROM items";
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application(query_sql), &database.server.get_url(), SMALL_CLUSTER);
+    for lock_sql in ["SELECT txid_current()", "LOCK items"] {
+        transaction.wait_for_blocked_source(&cluster);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&database, lock_sql)).commit();
+    }
+    transaction.wait_for_blocked_source(&cluster);
+    // A connection that saw this commit would find the new row versions in the last range.
+    transaction
+        .client
+        .batch_execute("UPDATE items SET amount = 2 WHERE id % 10 = 0; DELETE FROM items WHERE id < 9")
+        .unwrap();
+    transaction.commit();
+    cluster.wait_for_manifest();
+    assert_eq!(database.server.read_log().matches("SET TRANSACTION SNAPSHOT").count(), 3);
+    let expected_rows = query_rows(&mut database.server.connect(), query_sql);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &expected_rows);
+    assert_eq!(cluster.count_copies(), 1, "only the snapshot");
+    let metrics = get_text(&format!("{}/metrics", cluster.wait_for_source("streaming")["http_url"].as_str().unwrap()));
+    assert!(metrics.contains("livejoin_postgres_snapshot_rows_total 18000\n"), "{metrics}");
+}
+
+#[test]
+fn copy_beside_the_stream_once_a_snapshot_retains_half_of_the_allowed_wal() {
+    let database = Database::start(
+        "CREATE TABLE items AS SELECT 1 AS id, 1::bigint AS team_id; ALTER TABLE items ADD PRIMARY KEY (id)",
+    );
+    database.execute("ALTER SYSTEM SET max_slot_wal_keep_size = '64MB'");
+    database.execute("SELECT pg_reload_conf()");
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application("SELECT id FROM items"), &database.server.get_url(), SMALL_CLUSTER);
+    for lock_sql in ["SELECT txid_current()", "LOCK items"] {
+        transaction.wait_for_blocked_source(&cluster);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&database, lock_sql)).commit();
+    }
+    transaction.wait_for_blocked_source(&cluster);
+    database.execute("SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 20)) FROM generate_series(1, 33)");
+    transaction.commit();
+    cluster.wait_for_log_message("the slot has retained 33554432 bytes of WAL");
+    cluster.wait_for_manifest();
+    Recorder::start(&cluster).wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
+    assert_eq!((cluster.count_copies(), cluster.get_timeline()), (2, 1));
 }

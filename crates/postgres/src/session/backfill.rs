@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use super::SessionConfig;
 use super::link::SourceLink;
-use super::table_reader::{TableReader, check_copied_tables};
+use super::progress::Progress;
+use super::table_reader::{PageRange, TableReader, check_copied_tables};
 use super::target::Target;
 use crate::connection::{Connection, format_id_array, get_lsn, get_text, quote_literal};
 use crate::error::{Result, SourceError};
@@ -141,11 +142,14 @@ impl Backfills<'_> {
         }
     }
 
-    async fn copy_rows(&self, connection: &mut Connection, id: TableId, mapping: &TableMapping) -> Result<()> {
+    async fn copy_rows(&self, connection: &mut Connection, id: TableId, mapping: &Arc<TableMapping>) -> Result<()> {
         let relation_ids = format_id_array(mapping.upstream.relations.iter().map(|relation| relation.id));
-        let mut reader = TableReader::open(connection, mapping).await?;
+        let mut reader = TableReader::new(mapping);
+        reader.open_cursor(connection, PageRange::default()).await?;
+        let mut progress = Progress::without_bar(mapping.upstream.estimated_row_count);
         let mut blocking_check_at = Instant::now();
         while let Some(rows) = reader.fetch_rows(connection).await? {
+            progress.add_rows(&mapping.upstream.qualified_name, rows.len());
             self.link.send(move |ingest| ingest.add_copied_rows(id, &rows)).await?;
             loop {
                 if Instant::now() >= blocking_check_at {

@@ -8,11 +8,13 @@ mod catalog_watcher;
 pub(crate) mod continuity;
 mod link;
 mod pacing;
+mod progress;
 mod publication;
 mod refusal_timer;
 mod revert_guard;
 mod schema_guard;
 mod snapshot;
+mod snapshot_copy;
 mod stream;
 mod subtransactions;
 mod table_reader;
@@ -117,6 +119,7 @@ async fn repeat_sessions(link: &SourceLink, config: &SessionConfig) -> Result<In
 struct Session<'a> {
     link: &'a SourceLink,
     config: &'a SessionConfig,
+    target: &'a Target,
     control: Connection,
     replication: Connection,
 }
@@ -138,9 +141,9 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     };
     enable_statistics(&mut replication).await?;
     let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
-    let session = Session { link, config, control, replication };
+    let session = Session { link, config, target: &target, control, replication };
     tokio::select! {
-        result = replicate_tables(session, slot, wal_proof, &application_name, &target, retry) => result,
+        result = replicate_tables(session, slot, wal_proof, &application_name, retry) => result,
         result = target.watch_backends(&config.url, backend_pids) => result,
     }
 }
@@ -199,10 +202,9 @@ async fn replicate_tables(
     slot: Option<Slot>,
     wal_proof: WalProof,
     application_name: &str,
-    target: &Target,
     retry: &mut Retry,
 ) -> Result<Infallible> {
-    let Session { link, config, .. } = session;
+    let Session { link, config, target, .. } = session;
     session.release_slot(slot.as_ref(), application_name).await?;
 
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;

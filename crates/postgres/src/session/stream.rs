@@ -230,7 +230,7 @@ impl Session<'_> {
         stream_lock: &Mutex<()>,
         start: StreamStart,
     ) -> Result<Infallible> {
-        let Self { link, config, control, replication } = self;
+        let Self { link, config, control, replication, .. } = self;
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
         let options = [
             ("proto_version", &*protocol_version),

@@ -1,9 +1,11 @@
 //! Reads the rows of one table in the snapshot of the connection's transaction.
 
+use std::sync::Arc;
+
 use livejoin_data::Bump;
 
 use super::run_probe;
-use crate::connection::{Connection, PostgresUrl, quote_identifier, wrap_in_role_path};
+use crate::connection::{Connection, PostgresUrl, QueryResult, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::mapping::TableMapping;
 use crate::rows::Cell;
@@ -12,25 +14,52 @@ use crate::tables::CopiedRow;
 const FETCH_BYTES_TARGET: usize = 2 << 20;
 const FETCH_ROW_COUNT_INITIAL: usize = 16;
 
+/// The pages from `start` (inclusive) to `end` (exclusive) of a table, or of each of its partitions. `None` is no bound.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PageRange {
+    start: Option<u64>,
+    end: Option<u64>,
+}
+
+impl PageRange {
+    /// The ranges cover the whole table, however many pages it has.
+    pub fn split_table(estimated_page_count: u64, range_count: u64) -> impl Iterator<Item = Self> {
+        let get_bound =
+            move |index| (1..range_count).contains(&index).then_some(estimated_page_count * index / range_count);
+        (0..range_count).map(move |index| Self { start: get_bound(index), end: get_bound(index + 1) })
+    }
+
+    fn format_condition(self) -> String {
+        let format_bound = |operator, page: Option<u64>| match page {
+            Some(page) => format!("ctid OPERATOR(pg_catalog.{operator}) '({page},0)'::pg_catalog.tid"),
+            None => "true".to_owned(),
+        };
+        format!("{} AND {}", format_bound(">=", self.start), format_bound("<", self.end))
+    }
+}
+
 pub(super) struct TableReader<'a> {
-    mapping: &'a TableMapping,
+    pub mapping: &'a Arc<TableMapping>,
     fetch_row_count: usize,
     /// Whether the connection has yet to deliver rows of the last `FETCH`.
     is_fetching: bool,
-    /// The generated columns that are read after the copied ones, to be compared with the computed values.
-    verified_columns: Vec<usize>,
 }
 
 impl<'a> TableReader<'a> {
-    pub async fn open(connection: &mut Connection, mapping: &'a TableMapping) -> Result<Self> {
-        let verified_columns = mapping.list_verifiable_columns();
-        let indexes = mapping.copied_columns.iter().chain(&verified_columns);
-        let columns = indexes.map(|&index| quote_identifier(&mapping.table.columns[index].name));
+    pub fn new(mapping: &'a Arc<TableMapping>) -> Self {
+        Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false }
+    }
+
+    /// The generated columns are read after the copied ones, to be compared with the computed values.
+    pub async fn open_cursor(&self, connection: &mut Connection, range: PageRange) -> Result<()> {
+        let mapping = self.mapping;
+        let indexes = mapping.copied_columns.iter().copied().chain(mapping.list_verifiable_columns());
+        let columns = indexes.map(|index| quote_identifier(&mapping.table.columns[index].name));
         let (columns, name) = (columns.collect::<Vec<_>>().join(", "), &mapping.upstream.qualified_name);
+        let condition = range.format_condition();
         // The planner parses the bodies of the SQL functions in the table's indexes, which may have unqualified names.
-        let sql = format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}");
-        connection.execute(&wrap_in_role_path(&sql)).await?;
-        Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false, verified_columns })
+        let sql = format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name} WHERE {condition}");
+        connection.execute(&wrap_in_role_path(&sql)).await.map(drop)
     }
 
     /// Limits the rows of the next fetch.
@@ -76,31 +105,39 @@ impl<'a> TableReader<'a> {
                 break result;
             }
         };
-        let mut arena = Bump::new();
-        let encode_row = |row_index| {
-            arena.reset();
-            let get_cell = |cell_index| result.get_bytes(row_index, cell_index).map_or(Cell::Null, Cell::Text);
-            let mut row = self.mapping.encode_row(get_cell, None, &arena)?;
-            let mut has_stale_value = false;
-            for (cell_index, &index) in (self.mapping.copied_columns.len()..).zip(&self.verified_columns) {
-                if let Some(stored_row) =
-                    self.mapping.verify_generated_value(&row, index, get_cell(cell_index), &arena)?
-                {
-                    row = stored_row;
-                    has_stale_value = true;
-                }
-            }
-            Ok(CopiedRow { key: self.mapping.extract_key(&row), row, has_stale_value })
-        };
-        let rows: Vec<CopiedRow> = (0..result.get_row_count()).map(encode_row).collect::<Result<_>>()?;
+        let (mapping, byte_count) = (self.mapping.clone(), result.byte_count);
+        let rows = run_blocking(move || encode_rows(&mapping, &result)).await?;
         if rows.is_empty() {
             return connection.execute("CLOSE snapshot").await.map(|_| None);
         }
-        let mean_row_bytes =
-            rows.iter().map(|row| row.row.len()).sum::<usize>().max(result.byte_count).div_ceil(rows.len());
+        let mean_row_bytes = rows.iter().map(|row| row.row.len()).sum::<usize>().max(byte_count).div_ceil(rows.len());
         self.fetch_row_count = (FETCH_BYTES_TARGET / mean_row_bytes).clamp(1, 4 * self.fetch_row_count);
         Ok(Some(rows))
     }
+}
+
+fn encode_rows(mapping: &TableMapping, result: &QueryResult) -> Result<Vec<CopiedRow>> {
+    let verified_columns = mapping.list_verifiable_columns();
+    let mut arena = Bump::new();
+    let encode_row = |row_index| {
+        arena.reset();
+        let get_cell = |cell_index| result.get_bytes(row_index, cell_index).map_or(Cell::Null, Cell::Text);
+        let mut row = mapping.encode_row(get_cell, None, &arena)?;
+        let mut has_stale_value = false;
+        for (cell_index, &index) in (mapping.copied_columns.len()..).zip(&verified_columns) {
+            if let Some(stored_row) = mapping.verify_generated_value(&row, index, get_cell(cell_index), &arena)? {
+                row = stored_row;
+                has_stale_value = true;
+            }
+        }
+        Ok(CopiedRow { key: mapping.extract_key(&row), row, has_stale_value })
+    };
+    (0..result.get_row_count()).map(encode_row).collect()
+}
+
+/// Runs `function` off the session's thread, which has to keep reading its connections.
+pub(super) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(function).await.expect("the function does not panic")
 }
 
 /// Fails unless the transaction of `connection`, which has copied the tables and partitions of the SQL array `ids`, read
@@ -146,7 +183,8 @@ mod tests {
             let catalog = Catalog::read(&mut connection, &"test".parse().unwrap(), &source).await?;
             let mapping = Mapping::build(catalog, &source, &Schema::default())?;
             connection.execute("BEGIN").await?;
-            let mut reader = TableReader::open(&mut connection, &mapping.tables[0]).await?;
+            let mut reader = TableReader::new(&mapping.tables[0]);
+            reader.open_cursor(&mut connection, PageRange::default()).await?;
             let mut row_count = 0;
             while let Some(rows) = reader.fetch_rows(&mut connection).await? {
                 assert!(rows.iter().map(|row| row.row.len()).sum::<usize>() < 3 * FETCH_BYTES_TARGET);

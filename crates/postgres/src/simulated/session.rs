@@ -1,9 +1,11 @@
 //! The steps of the simulated session.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use livejoin_data::Schema;
 use livejoin_sql::ApplicationSource;
+use livejoin_writer::LoadRouter;
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -17,7 +19,7 @@ use crate::mapping::Mapping;
 use crate::session::TableStates;
 use crate::session::continuity::{Upstream, check_continuity};
 use crate::setup::SlotName;
-use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, WalProof};
+use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, StagedRows, WalProof};
 use crate::tables::CatalogCheck;
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ enum ReloadStep {
 }
 
 struct Staging {
+    router: Arc<LoadRouter>,
     mapping: Arc<Mapping>,
     lsn: u64,
     catalog_revision: String,
@@ -221,25 +224,33 @@ impl Step<'_, '_> {
         let lsn = self.connection.create_slot().ok_or_else(|| create_error("the slot exists"))?;
         let unused_ids = self.ingest.get_deployed_schema().create_empty_successor();
         let mapping = self.build_mapping(&sources.current, &unused_ids);
-        self.ingest.start_staging(&mapping);
-        let copies =
+        let router = self.ingest.start_staging(&mapping);
+        let mut copies: Vec<_> =
             mapping.tables.iter().map(|it| TableCopy::read_table(self.connection, it)).collect::<Result<_>>()?;
+        copies.sort_by_key(|copy| Reverse(router.get_table_rank(copy.mapping.table.id)));
         let catalog_revision = self.connection.get_server_state().catalog_revision;
-        Ok(Phase::Staging(Staging { mapping, lsn, catalog_revision, copies }))
+        Ok(Phase::Staging(Staging { mapping, router, lsn, catalog_revision, copies }))
     }
 
     fn stage_snapshot(&mut self, mut staging: Staging) -> Result<Phase> {
         if let Some(copy) = staging.copies.last_mut() {
             match copy.fetch_rows(self.random) {
-                Some(rows) => self.ingest.stage_rows(&copy.mapping, &rows),
-                None => drop(staging.copies.pop()),
+                Some(rows) => {
+                    let codec = self.ingest.get_row_codec();
+                    self.ingest.stage_rows(&StagedRows::build(copy.mapping.clone(), rows, &staging.router, &codec));
+                }
+                None => {
+                    staging.router.finish_table(copy.mapping.table.id);
+                    staging.copies.pop();
+                }
             }
             return Ok(Phase::Staging(staging));
         }
-        let Staging { mapping, lsn, catalog_revision, .. } = staging;
+        let Staging { mapping, router, lsn, catalog_revision, .. } = staging;
         if self.connection.get_server_state().catalog_revision != catalog_revision {
             return Err(SourceError::CatalogChanged);
         }
+        self.ingest.omit_incomplete_routings(&router);
         self.ingest.stage_time(&mapping, self.connection.get_server_state().unix_time_us);
         self.ingest.finish_reload(&mapping, self.get_server(), lsn, TableStates::new());
         self.connection.report_event(SessionEvent::SnapshotDeployed { version: self.ingest.get_version(), lsn });

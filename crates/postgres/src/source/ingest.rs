@@ -93,7 +93,7 @@ pub(super) struct Stream {
     pending_anchors: VecDeque<(u64, u64)>,
     /// The start of the newest durable anchor of this session.
     confirmed_lsn: Option<u64>,
-    observations: Observations,
+    pub observations: Observations,
     /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
     suspended_batch: Option<Batch>,
 }

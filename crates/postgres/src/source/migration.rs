@@ -17,6 +17,10 @@ use crate::tables::{CopiedRow, CopySnapshot, Mappings};
 /// The session pauses a copy while the log lacks this many of its rows.
 const PENDING_ROW_COUNT_MAX: usize = 50_000;
 
+/// It also pauses while the stream is this far behind. So a copy takes only the time that the stream leaves, and causes no
+/// retention of WAL beyond this.
+const STREAM_LAG_BYTES_MAX: u64 = 64 << 20;
+
 /// `Sources`, compiled against one state of the catalog.
 pub(crate) struct CompiledSources {
     pub current: Arc<Mapping>,
@@ -152,9 +156,16 @@ impl Ingest<'_> {
         BackfillStart::Started(id, mapping)
     }
 
+    fn get_lag_bytes(&mut self) -> u64 {
+        let applied_lsn = self.writer.get_version().position - self.active.get_snapshot_mut().lsn_offset;
+        self.active.get_stream_mut().observations.get_lag_bytes(applied_lsn)
+    }
+
     pub fn get_copy_state(&mut self, id: TableId) -> CopyState {
         match self.active.get_stream_mut().tables.get_pending_count(id) {
-            Some(..PENDING_ROW_COUNT_MAX) if self.has_disk_capacity() => {
+            Some(..PENDING_ROW_COUNT_MAX)
+                if self.has_disk_capacity() && self.get_lag_bytes() < STREAM_LAG_BYTES_MAX =>
+            {
                 CopyState::AcceptsRows(self.get_fetch_row_count())
             }
             Some(_) => CopyState::Full,

@@ -14,6 +14,7 @@ mod observations;
 mod origin_rows;
 mod reload;
 mod routings;
+mod staged_rows;
 mod step_size;
 mod ticks;
 
@@ -42,6 +43,7 @@ use self::ingest::Active;
 pub(crate) use self::ingest::{FollowedServer, Ingest, ResumePoint};
 pub(crate) use self::migration::{BackfillStart, CompiledSources, CopyState};
 pub(crate) use self::observations::Observation;
+pub(crate) use self::staged_rows::StagedRows;
 use crate::metrics::SourceMetrics;
 
 /// The session stops reading from PostgreSQL while this many bytes wait for the log.

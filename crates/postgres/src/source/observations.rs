@@ -49,6 +49,11 @@ impl Observations {
         self.progress
     }
 
+    /// Returns how much observed WAL follows `applied_lsn`.
+    pub fn get_lag_bytes(&self, applied_lsn: u64) -> u64 {
+        self.pending.back().map_or(0, |observation| observation.flush_lsn.saturating_sub(applied_lsn))
+    }
+
     pub fn is_observation_due(&self, now: Instant) -> bool {
         now >= self.next_observation_at
     }

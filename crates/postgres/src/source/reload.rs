@@ -8,19 +8,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use livejoin_data::{Change, ProvenLoss, Schema, StreamId, TableId};
+use livejoin_data::{ProvenLoss, Schema, TableId};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
-use livejoin_writer::BUILT_IN_TABLES;
+use livejoin_writer::{BUILT_IN_TABLES, LoadRouter, RowCodec};
 use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState, WalPosition};
 use super::deployment::DeployId;
 use super::history::{PastAnchor, WalProof};
 use super::ingest::Ingest;
+use super::staged_rows::StagedRows;
 use crate::error::Reload;
-use crate::mapping::{Mapping, TableMapping};
+use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
@@ -138,8 +140,8 @@ impl Ingest<'_> {
         self.write_checkpoint(false);
     }
 
-    /// Frees the previous rows, and reserves the table ids of `mapping`, which must all be new.
-    pub fn start_staging(&mut self, mapping: &Mapping) {
+    /// Frees the previous rows, and reserves the table ids of `mapping`, which must all be new. Returns the router of its rows.
+    pub fn start_staging(&mut self, mapping: &Mapping) -> Arc<LoadRouter> {
         let schema = mapping.application.get_schema();
         let table_ids: Vec<_> = schema.tables.iter().map(|table| table.id).chain(BUILT_IN_TABLES).collect();
         self.replica.set_tables(&table_ids);
@@ -155,28 +157,30 @@ impl Ingest<'_> {
         origin.revisions = tables.map(|it| (it.table.id, Arc::new(TableRevision::new(it)))).collect();
         origin.next_table_id = schema.next_table_id;
         self.active.is_origin_changed = true;
-        self.stage_routings(mapping);
+        let router = self.stage_routings(mapping);
         self.write_origin();
+        Arc::new(router)
     }
 
-    pub fn stage_rows(&mut self, mapping: &TableMapping, rows: &[CopiedRow]) {
+    pub fn get_row_codec(&self) -> Arc<RowCodec> {
+        self.replica.get_store().get_codec().clone()
+    }
+
+    pub fn set_remaining_snapshot_time(&self, time: Option<Duration>) {
+        self.metrics.snapshot_remaining_seconds.set(time.map_or(-1, |time| time.as_secs().cast_signed()));
+    }
+
+    pub fn stage_rows(&mut self, StagedRows { mapping, batch, irregular_rows }: &StagedRows) {
         let started_at = self.environment.get_time();
-        let position = self.writer.add_commit(self.writer.get_version().position + 1).position;
         let revision = self.active.origin.revisions.get_mut(&mapping.table.id).expect("the table is staged");
-        for (index, CopiedRow { key, row, has_stale_value }) in rows.iter().enumerate() {
-            CopiedRow::prefetch_batch(self.replica, mapping.table.id, rows, index);
+        for CopiedRow { row, has_stale_value, .. } in irregular_rows {
             revision.record_unreadable_values(mapping, row).expect("the same mapping has encoded the row");
-            if *has_stale_value {
-                Arc::make_mut(revision).has_stale_values = true;
-            }
-            let stream = StreamId { table: mapping.table.id, partition: mapping.get_partition(row) };
-            let change = Change { position, key, row: Some(row) };
-            self.replica.apply_change(stream, change);
-            self.writer.add_change(stream, Change { row: Some(&mapping.remove_private_values(row)), ..change });
+            Arc::make_mut(revision).has_stale_values |= has_stale_value;
         }
-        self.replica.resolve_routes(self.writer, usize::MAX);
+        self.writer.add_commit(self.writer.get_version().position + 1);
+        batch.write_rows(self.replica, self.writer);
         self.active.fetch_size.record_step(self.environment.get_time() - started_at);
-        self.metrics.snapshot_rows.inc_by(rows.len() as u64);
+        self.metrics.snapshot_rows.inc_by(batch.get_row_count() as u64);
         self.write_tombstones();
         self.write_checkpoint(false);
     }
@@ -215,6 +219,7 @@ impl Ingest<'_> {
 
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
+        self.set_remaining_snapshot_time(Some(Duration::ZERO));
         let upstream_forks = self.end_unproven_timeline();
         let proven_loss = self.get_deployed_schema().proven_loss;
         let Version { timeline, position: staged_position } = self.writer.get_version();

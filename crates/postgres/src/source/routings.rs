@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use livejoin_data::{Routing, Schema, TableId};
 use livejoin_sql::{Application, RequiredRoutings};
-use livejoin_writer::{FanOutLimits, RoutingDeploy};
+use livejoin_writer::{FanOutLimits, LoadRouter, RoutingDeploy};
 
 use super::Source;
 use super::checkpoint::{StoredTable, TableState};
@@ -98,31 +98,47 @@ impl Ingest<'_> {
         is_indexed.then(|| Routing { route, ..routing.clone() })
     }
 
-    /// Makes the replica write the routings of a snapshot together with its tables, which must be empty.
-    pub(super) fn stage_routings(&mut self, mapping: &Mapping) {
+    /// Plans the routings that a snapshot writes together with its tables, which must be empty. The stream's first deploy adds
+    /// the others.
+    pub(super) fn stage_routings(&mut self, mapping: &Mapping) -> LoadRouter {
         let mut schema = Schema::clone(mapping.application.get_schema());
         let is_replicable = |id| mapping.list_replicable_tables().any(|mapping| mapping.table.id == id);
         let mut required = mapping.application.list_required_routings();
         required.retain(|route, _| route.list_tables().all(is_replicable));
-        // A suspension names table ids, and every snapshot has new ones. Backfills build the routings in small commits instead.
-        if self.replica.get_router().has_seen_oversized_commit() {
-            required.clear();
-        }
-        self.add_routings(&mut schema, &required, &Schema::default(), 0);
+        let estimate_row_count = |id| {
+            let table = mapping.tables.iter().find(|it| it.table.id == id);
+            table.map_or(0, |it| it.upstream.estimated_row_count as usize)
+        };
+        let first_new_id = schema.next_table_id;
+        let router = self.replica.get_router().plan_load(&mut schema, &required, estimate_row_count);
+        self.reserve_routing_ids(&schema, first_new_id);
+        self.replica.set_routings(&Arc::new(schema));
+        router
+    }
+
+    /// Removes the routings of the snapshot that lack rows. Must follow `omit_staged_table`.
+    pub fn omit_incomplete_routings(&mut self, router: &LoadRouter) {
+        let mut schema = Schema::clone(self.replica.get_router().get_schema());
+        let is_copied = |id| self.active.origin.revisions.contains_key(&id);
+        schema.routings.retain(|it| router.is_routing_complete(it.id) && it.route.list_tables().all(is_copied));
         self.replica.set_routings(&Arc::new(schema));
     }
 
     /// Gives `schema` the routings for `required`, and reserves the ids of the new ones in the checkpoint.
     fn add_routings(&mut self, schema: &mut Schema, required: &RequiredRoutings, previous: &Schema, position: u64) {
-        let origin = &mut self.active.origin;
         if required.keys().any(|route| previous.find_routing(route).is_none())
             || previous.partition_count != schema.partition_count
         {
-            schema.next_table_id = schema.next_table_id.max(origin.next_table_id);
+            schema.next_table_id = schema.next_table_id.max(self.active.origin.next_table_id);
         }
         let first_new_id = schema.next_table_id;
         let (router, store) = (self.replica.get_router(), self.replica.get_store());
         RoutingDeploy { previous, router, store, position }.plan_routings(schema, required);
+        self.reserve_routing_ids(schema, first_new_id);
+    }
+
+    fn reserve_routing_ids(&mut self, schema: &Schema, first_new_id: TableId) {
+        let origin = &mut self.active.origin;
         for &Routing { id, .. } in schema.routings.iter().filter(|routing| routing.id >= first_new_id) {
             origin.stored_tables.push(StoredTable {
                 id,

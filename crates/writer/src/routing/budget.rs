@@ -5,7 +5,7 @@
 
 use super::graph::{NodeId, RouteGraph};
 
-const BACKFILLED_COPY_WORK: usize = 3;
+pub(super) const BACKFILLED_COPY_WORK: usize = 3;
 
 /// Decides between a routing and replication for the table of a fan-out route. `journal/fan-out.md` has the reasons.
 #[derive(Clone, Copy, Debug)]

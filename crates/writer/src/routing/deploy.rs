@@ -25,7 +25,8 @@ impl RoutingDeploy<'_> {
     /// Replaces the routings of `schema`. New ones take their ids from `schema.next_table_id`.
     pub fn plan_routings(&self, schema: &mut Schema, required: &RequiredRoutings) {
         let selection = &self.router.selection;
-        schema.replicated_routes = selection.list_replicated_routes(required, self.previous, self.store);
+        schema.replicated_routes =
+            selection.list_replicated_routes(required, self.previous, |id| self.store.get_row_count(id));
         let mut required = required.clone();
         schema.replicated_routes.iter().for_each(|replicated| _ = required.remove(&replicated.route));
 

@@ -164,6 +164,12 @@ impl RouteGraph {
         id
     }
 
+    /// Returns the partition of `row` by the route of `node`, which has no link.
+    pub fn get_own_partition(&self, node: NodeId, row: &[u8]) -> Option<PartitionId> {
+        let value = Row::new(row).get(self.nodes[node].route.column);
+        (!value.is_null()).then(|| get_partition(value, self.partition_count))
+    }
+
     /// Returns the partition of `row` by the route of `node`, which has no fan-out, with the ancestors that it has in `state`.
     pub fn resolve_partition(
         &self,
@@ -174,8 +180,7 @@ impl RouteGraph {
     ) -> Option<PartitionId> {
         let RouteNode { route, parent, .. } = &self.nodes[node];
         let Some((link, parent)) = route.links.first().zip(*parent) else {
-            let value = Row::new(row).get(route.column);
-            return (!value.is_null()).then(|| get_partition(value, self.partition_count));
+            return self.get_own_partition(node, row);
         };
         if !write_parent_key(rows.key, &link.columns, row) {
             return None;

@@ -17,8 +17,10 @@ mod commit_images;
 mod deploy;
 mod fan_out;
 mod graph;
+mod load;
 mod moves;
 mod output;
+mod partition_table;
 mod prefetch;
 mod references;
 mod selection;
@@ -36,6 +38,7 @@ use self::commit_images::{CommitImages, RowImages};
 pub use self::deploy::RoutingDeploy;
 use self::fan_out::FanOutResolver;
 use self::graph::{RouteGraph, RowSource};
+pub use self::load::{LoadRouter, LoadedRow};
 use self::moves::MoveResolver;
 use self::output::{RoutedOutput, Step};
 use self::prefetch::Prefetcher;
@@ -120,11 +123,6 @@ impl Router {
     /// call `reset_routings`.
     pub fn has_overflowed(&self) -> bool {
         self.fan_out.references.budgets.has_visible_overflow || self.is_commit_too_large
-    }
-
-    /// Returns whether any commit of this process has exceeded `FanOutLimits::commit_bytes_max`.
-    pub fn has_seen_oversized_commit(&self) -> bool {
-        self.selection.suspension.has_ever_started()
     }
 
     #[cold]

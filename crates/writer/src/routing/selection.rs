@@ -76,7 +76,7 @@ impl FanOutSelection {
         let is_resumed = |it: &ReplicatedRoute| !it.route.has_fan_out() && !self.suspension.has_route(&it.route);
         self.has_rejected_routing
             || schema.replicated_routes.iter().any(is_resumed)
-            || tables.any(|routes| routes.iter().all(|it| self.is_worth_routing(it, store)))
+            || tables.any(|routes| routes.iter().all(|it| self.is_worth_routing(it, |id| store.get_row_count(id))))
     }
 
     /// Returns the `required` routes that are to have no routing after a deploy that follows `previous`, in order.
@@ -84,7 +84,7 @@ impl FanOutSelection {
         &self,
         required: &RequiredRoutings,
         previous: &Schema,
-        store: &RowStore,
+        count_rows: impl Fn(TableId) -> usize,
     ) -> Vec<ReplicatedRoute> {
         let describe_route = |route: &Route| {
             let stored = previous.replicated_routes.iter().find(|it| it.route == *route);
@@ -94,7 +94,7 @@ impl FanOutSelection {
         let is_routed = |candidate: &ReplicatedRoute| {
             let routing = previous.find_routing(&candidate.route);
             routing.is_some_and(|it| !it.is_retired() && !self.is_routing_rejected(it))
-                || self.is_worth_routing(candidate, store)
+                || self.is_worth_routing(candidate, &count_rows)
         };
         let candidates: Vec<_> = required.keys().filter(|route| route.has_fan_out()).map(describe_route).collect();
         let tables = candidates.chunk_by(|left, right| left.route.table == right.route.table);
@@ -105,14 +105,17 @@ impl FanOutSelection {
         routes
     }
 
-    fn is_worth_routing(&self, ReplicatedRoute { route, retry_row_count }: &ReplicatedRoute, store: &RowStore) -> bool {
+    fn is_worth_routing(
+        &self,
+        ReplicatedRoute { route, retry_row_count }: &ReplicatedRoute,
+        count_rows: impl Fn(TableId) -> usize,
+    ) -> bool {
         let mut fan_out_links = route.list_tables().zip(&route.links).filter(|(_, link)| link.fan_out.is_some());
-        store.get_row_count(route.table) >= self.limits.row_count_min.max(*retry_row_count)
+        count_rows(route.table) >= self.limits.row_count_min.max(*retry_row_count)
             && !self.suspension.has_route(route)
             && fan_out_links.all(|(table, link)| {
-                let referrer_count_max =
-                    store.get_row_count(table).max(1).saturating_mul(self.limits.referrers_per_row_max);
-                store.get_row_count(link.table) <= referrer_count_max
+                let referrer_count_max = count_rows(table).max(1).saturating_mul(self.limits.referrers_per_row_max);
+                count_rows(link.table) <= referrer_count_max
             })
     }
 }

@@ -24,10 +24,6 @@ impl Suspension {
         self.deadline = None;
     }
 
-    pub fn has_ever_started(&self) -> bool {
-        !self.routes.is_empty() || !self.duration.is_zero()
-    }
-
     pub fn has_route(&self, route: &Route) -> bool {
         self.routes.contains_key(route)
     }

@@ -31,8 +31,8 @@ pub(crate) use self::entry::Entry;
 use self::memory::Prefetch;
 pub(crate) use self::memory::{SLAB_BYTES, SlabSource};
 pub use self::prefetch::prefetch_memory;
-use self::slots::Location;
 pub(crate) use self::slots::RowId;
+use self::slots::{KeyHash, Location};
 use self::table::{Medium, RowWrite, TableStore};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -213,7 +213,7 @@ impl RowStore {
     pub(crate) fn apply_observed_change(
         &mut self,
         stream: StreamId,
-        Change { position, key, row }: Change<'_>,
+        change @ Change { key, .. }: Change<'_>,
         compressed_row: Option<&[u8]>,
         observe_before: impl FnOnce(Option<Entry<'_>>),
     ) {
@@ -221,15 +221,14 @@ impl RowStore {
         let hash = table.hash_key(key);
         let location = table.find_location(hash, key, Some(stream.partition));
         observe_before(location.map(|location| table.get_entry(location)).as_ref().map(|it| it.get_entry()));
-        let new_row = row.filter(|_| location.is_none() && compressed_row.is_none());
-        let computed = new_row.and_then(|row| self.codec.compress_row(stream.table, row));
-        let entry = row.map(|row| create_entry(key, row, compressed_row.or(computed.as_deref())));
-        table.write_row(&self.codec, RowWrite { partition: stream.partition, position, hash, location, entry, row });
-        if let Some(row) = new_row.filter(|_| computed.is_none())
-            && let Some(compressor) = table.sample.add_row(row)
-        {
-            Arc::make_mut(&mut self.codec).compressors.insert(stream.table, Arc::new(compressor));
-        }
+        write_change(table, &mut self.codec, stream, change, hash, location, compressed_row);
+    }
+
+    /// As `apply_compressed_change`, for a key that the table does not have. That saves its lookup.
+    pub(crate) fn insert_row(&mut self, stream: StreamId, change: Change<'_>, compressed_row: Option<&[u8]>) {
+        let Some(table) = self.tables.get_mut(&stream.table) else { return };
+        let hash = table.hash_key(change.key);
+        write_change(table, &mut self.codec, stream, change, hash, None, compressed_row);
     }
 
     /// Stores a before-image as it is.
@@ -286,6 +285,28 @@ impl RowStore {
     pub fn count_allocated_bytes(&self) -> usize {
         let table_bytes: usize = self.tables.values().map(TableStore::count_allocated_bytes).sum();
         table_bytes + self.get_file().map_or(0, RowFile::count_allocated_bytes)
+    }
+}
+
+/// `location` is that of the key of the change, whose hash is `hash`.
+#[inline]
+fn write_change(
+    table: &mut TableStore,
+    codec: &mut Arc<RowCodec>,
+    stream: StreamId,
+    Change { position, key, row }: Change<'_>,
+    hash: KeyHash,
+    location: Option<Location>,
+    compressed_row: Option<&[u8]>,
+) {
+    let new_row = row.filter(|_| location.is_none() && compressed_row.is_none());
+    let computed = new_row.and_then(|row| codec.compress_row(stream.table, row));
+    let entry = row.map(|row| create_entry(key, row, compressed_row.or(computed.as_deref())));
+    table.write_row(codec, RowWrite { partition: stream.partition, position, hash, location, entry, row });
+    if let Some(row) = new_row.filter(|_| computed.is_none())
+        && let Some(compressor) = table.sample.add_row(row)
+    {
+        Arc::make_mut(codec).compressors.insert(stream.table, Arc::new(compressor));
     }
 }
 
