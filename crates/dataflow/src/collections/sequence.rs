@@ -134,7 +134,7 @@ impl<T> Sequence<T> {
     }
 
     /// Visits the elements at `indexes`, which may extend beyond the last element.
-    pub fn visit_range(&self, mut indexes: Range<usize>, visit: &mut impl FnMut(&T)) {
+    pub fn visit_range<'a>(&'a self, mut indexes: Range<usize>, visit: &mut impl FnMut(&'a T)) {
         match self {
             Self::Leaf(elements) => elements.iter().take(indexes.end).skip(indexes.start).for_each(visit),
             Self::Branch { children, .. } => {

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::sorted_rows::RowOrder;
 use super::{Buffers, INSERT, RETRACT};
-use crate::collections::add_count;
+use crate::collections::{Sequence, add_count};
 use crate::tuple::{Environment, Location, RowId, Scalar};
 
 pub(crate) struct AggregateDefinition {
@@ -46,13 +46,19 @@ pub(super) struct FailedState {
     state: AggregateState,
 }
 
-type Bytes = SmallVec<[u8; 16]>;
+#[derive(Clone)]
+struct Input {
+    /// The sort key, and then the encoded value.
+    bytes: Box<[u8]>,
+    sort_key_length: usize,
+    count: i64,
+}
 
 #[derive(Clone)]
 pub(super) struct Inputs {
-    /// The multiplicity of each (sort key, encoded value). Equal values can have several encodings, such as 1.0 and
-    /// 1.00. The lowest represents them, so that the result does not depend on the order of arrival.
-    counts: BTreeMap<(Bytes, Bytes), i64>,
+    /// The multiplicity of each (sort key, encoded value), in that order. Equal values can have several encodings, such
+    /// as 1.0 and 1.00. The lowest represents them, so that the result does not depend on the order of arrival.
+    counts: Sequence<Input>,
     /// Accumulates the distinct values.
     accumulator: Option<Accumulator>,
 }
@@ -61,7 +67,7 @@ impl AggregateDefinition {
     pub(super) fn create_state(&self) -> AggregateState {
         match Accumulator::new(&self.function, self.get_argument_type()) {
             Some(accumulator) if !self.is_distinct => AggregateState::Accumulator(accumulator),
-            accumulator => AggregateState::Inputs(Box::new(Inputs { counts: BTreeMap::new(), accumulator })),
+            accumulator => AggregateState::Inputs(Box::new(Inputs { counts: Sequence::default(), accumulator })),
         }
     }
 
@@ -98,8 +104,7 @@ impl AggregateDefinition {
                 }
                 let sort_key_length = bytes.len();
                 append_datum(bytes, value);
-                let (sort_key, value) = bytes.split_at(sort_key_length);
-                inputs.update(sort_key, value, weight);
+                inputs.update(bytes, sort_key_length, weight);
                 return bytes.len();
             }
         }
@@ -159,12 +164,16 @@ impl AggregateDefinition {
         if let Some(accumulator) = &inputs.accumulator {
             return accumulator.finish(arena);
         }
-        let (mut keys, mut previous_sort_key) = (inputs.counts.keys(), None);
-        if self.function == AggregateFunction::Max {
-            return Ok(keys.next_back().map(|(_, value)| decode_value(value)).into());
-        }
-        let representatives = keys.filter(|(sort_key, _)| previous_sort_key.replace(sort_key) != Some(sort_key));
-        self.function.finish_ordered(representatives.map(|(_, value)| decode_value(value)), arena)
+        let counts = &inputs.counts;
+        let indexes = match self.function {
+            AggregateFunction::Min => 0..1,
+            AggregateFunction::Max => counts.len().saturating_sub(1)..counts.len(),
+            _ => 0..counts.len(),
+        };
+        let mut representatives = SmallVec::<[&Input; 16]>::new();
+        counts.visit_range(indexes, &mut |input| representatives.push(input));
+        representatives.dedup_by(|later, earlier| later.get_sort_key() == earlier.get_sort_key());
+        self.function.finish_ordered(representatives.into_iter().map(Input::decode_value), arena)
     }
 
     pub(super) fn get_argument_type(&self) -> &DataType {
@@ -172,24 +181,45 @@ impl AggregateDefinition {
     }
 }
 
-impl Inputs {
-    fn update(&mut self, sort_key: &[u8], value: &[u8], weight: i64) {
-        self.accumulate_representative(sort_key, RETRACT);
-        add_count(&mut self.counts, (Bytes::from_slice(sort_key), Bytes::from_slice(value)), weight);
-        self.accumulate_representative(sort_key, INSERT);
+impl Input {
+    fn get_sort_key(&self) -> &[u8] {
+        &self.bytes[..self.sort_key_length]
     }
 
-    fn accumulate_representative(&mut self, sort_key: &[u8], weight: i64) {
-        if let Some(accumulator) = &mut self.accumulator
-            && let Some(((first_key, value), _)) =
-                self.counts.range((Bytes::from_slice(sort_key), Bytes::new())..).next()
-            && first_key.as_slice() == sort_key
-        {
-            accumulator.update(decode_value(value), weight);
-        }
+    fn get_value(&self) -> &[u8] {
+        &self.bytes[self.sort_key_length..]
+    }
+
+    fn decode_value(&self) -> Datum<'_> {
+        Row::new(self.get_value()).get(0)
     }
 }
 
-fn decode_value(bytes: &[u8]) -> Datum<'_> {
-    Row::new(bytes).get(0)
+impl Inputs {
+    /// `bytes` are a sort key of `sort_key_length` bytes, followed by an encoded value.
+    fn update(&mut self, bytes: &[u8], sort_key_length: usize, weight: i64) {
+        let (sort_key, value) = bytes.split_at(sort_key_length);
+        self.accumulate_representative(sort_key, RETRACT);
+        let index = self.find_index(sort_key, value);
+        match self.counts.get_mut(index).filter(|input| input.get_sort_key() == sort_key && input.get_value() == value)
+        {
+            Some(input) if input.count == -weight => _ = self.counts.remove(index),
+            Some(input) => input.count += weight,
+            None => self.counts.insert(index, Input { bytes: bytes.into(), sort_key_length, count: weight }),
+        }
+        self.accumulate_representative(sort_key, INSERT);
+    }
+
+    fn find_index(&self, sort_key: &[u8], value: &[u8]) -> usize {
+        self.counts.find_partition_point(|input| (input.get_sort_key(), input.get_value()) < (sort_key, value))
+    }
+
+    fn accumulate_representative(&mut self, sort_key: &[u8], weight: i64) {
+        if self.accumulator.is_some()
+            && let Some(input) = self.counts.get(self.find_index(sort_key, &[]))
+            && input.get_sort_key() == sort_key
+        {
+            self.accumulator.iter_mut().for_each(|accumulator| accumulator.update(input.decode_value(), weight));
+        }
+    }
 }
