@@ -37,7 +37,7 @@ impl MergeSchedule {
         }
     }
 
-    /// Makes the largest inputs due if `total_bytes` exceed `bytes_max`.
+    /// Makes the largest inputs due if `total_bytes` exceed `bytes_max`, unless an earlier selection has not started yet.
     pub fn select_largest_inputs(
         &mut self,
         total_bytes: usize,
@@ -45,7 +45,11 @@ impl MergeSchedule {
         get_bytes: impl Fn(InputId) -> usize,
         now: Instant,
     ) {
-        if total_bytes <= bytes_max || self.next_selection_at.is_some_and(|time| now < time) {
+        let is_selected = |(_, input): &(Instant, InputId)| self.requests[input].is_urgent;
+        if total_bytes <= bytes_max
+            || self.deadlines.first().is_some_and(is_selected)
+            || self.next_selection_at.is_some_and(|time| now < time)
+        {
             return;
         }
         self.next_selection_at = Some(now + SELECTION_INTERVAL);
