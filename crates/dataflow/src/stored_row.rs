@@ -184,6 +184,12 @@ impl StoredRow {
         prefetch_address(self.0.as_ptr().wrapping_add(PREFETCHED_BYTES - 1));
     }
 
+    /// Starts loading the first two cache lines, which hold all values of a short row.
+    #[inline]
+    pub fn prefetch_values(&self) {
+        [0, 64].into_iter().for_each(|offset| prefetch_address(self.0.as_ptr().wrapping_add(offset)));
+    }
+
     /// Starts loading the cache lines after those of `prefetch`, which hold the later columns of a typical row.
     #[inline]
     pub fn prefetch_later_columns(&self) {

@@ -139,6 +139,12 @@ pub(crate) fn prefetch_tuple(sources: &[Source], width: usize, slot: Slot) {
     prefetch_address(first.wrapping_add(width.saturating_sub(1)));
 }
 
+/// Starts loading the stored rows of `tuple`.
+#[inline]
+pub(crate) fn prefetch_sources(tuple: &[Source]) {
+    tuple.iter().flatten().for_each(StoredRow::prefetch_values);
+}
+
 /// The address of a value: a column of one source of the tuple, or of the binding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Location {

@@ -106,7 +106,8 @@ impl ReadQueue {
             let input = read.request.input;
             if layers.iter().all(|layer| layer.find_run(&read.request.index).is_some()) {
                 let seek = Seek { read, layers };
-                let is_immediate = seek.read.request.is_urgent || !is_burst;
+                let is_immediate =
+                    seek.read.request.is_urgent || (!is_burst && seek.read.request.starts.len() < JOB_KEYS_TARGET);
                 match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(), &mut fuel)) {
                     Some(Ok(response)) => completed_reads.push(seek.attach_result(Ok(response), &jobs.shared)),
                     Some(Err(_)) | None => seeks.push(seek),

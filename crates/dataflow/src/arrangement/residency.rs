@@ -34,7 +34,7 @@ use super::update_index::IndexedHistory;
 use super::{Arrangement, ColumnMask, Cursor, IndexDefinition, IndexKey, PositionRange, SharedRows, SortPosition};
 use crate::Limits;
 use crate::bytes::are_bytes_equal;
-use crate::collections::{BATCH_LENGTH, Slot};
+use crate::collections::{BATCH_LENGTH, Slot, prefetch_value};
 use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::{IndexEntry, RangeRows, ReadRequest, ReadResponse, StoredIndex, UnmergedChanges};
 use crate::stored_row::StoredRow;
@@ -46,6 +46,7 @@ const UNMERGED_PART_BYTES: usize = 32 << 10;
 const REQUEST_START_COUNT_MAX: usize = if cfg!(test) { 3 } else { 128 };
 /// A key joins one of this many last requests, since the lookups of a join alternate between inputs.
 const OPEN_REQUEST_COUNT: usize = 8;
+const PREFETCHED_RESPONSE_BYTES_MAX: usize = 4 << 10;
 
 /// What all stored inputs share.
 #[derive(Default)]
@@ -313,6 +314,11 @@ impl Arrangement {
             })
         });
         let mut buffer = Vec::new();
+        // Another thread has written the response.
+        prefetch_value(&response.rows[..response.rows.len().min(PREFETCHED_RESPONSE_BYTES_MAX)]);
+        if let Some(slots) = self.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref()) {
+            hashes.iter().for_each(|&hash| slots.prefetch_list(hash as u32));
+        }
         while let batch = SmallVec::<[_; 2 * BATCH_LENGTH]>::from_iter(rows.by_ref().take(2 * BATCH_LENGTH))
             && !batch.is_empty()
         {

@@ -94,16 +94,13 @@ impl<'a> Chunk<'a> {
             if !mem::take(&mut is_prefetched) {
                 let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
                 let (mut probes, inputs) = (LeftProbes::default(), (inputs.inputs, &*inputs.arrangements));
-                probes.add_changes((join, definition), changes, (bindings, *scope), inputs, buffers, hasher);
+                probes.add_changes((join, definition), changes.iter(), (bindings, *scope), inputs, buffers, hasher);
                 probes.prefetch_rows();
             }
             for _ in 0..BATCH_LENGTH {
                 let Some(change) = changes.front().filter(|_| !self.is_full()) else { return };
                 if !join.require_keys(definition, change, inputs, &mut self.context) {
-                    for change in changes.iter().take(self.work_max).skip(1) {
-                        join.require_keys(definition, change, inputs, &mut self.context);
-                    }
-                    return;
+                    return self.request_later_keys(join, definition, changes, inputs);
                 }
                 if join.may_read_large_key(definition, inputs) {
                     let read = |fuel: &mut _, context: &mut Context<'_>| {
@@ -116,6 +113,32 @@ impl<'a> Chunk<'a> {
                 let change = changes.pop_front().expect("the queue is not empty");
                 self.work += 1 + join.apply_left_change(definition, change, inputs, &mut self.context);
             }
+        }
+    }
+
+    /// Requests the keys of the changes after the first, so that one round of reads serves them all.
+    fn request_later_keys(
+        &mut self,
+        join: &DeltaJoin,
+        definition: &DeltaJoinDefinition,
+        changes: &VecDeque<RowChange>,
+        inputs: &mut InputReader<'_>,
+    ) {
+        let end = changes.len().min(self.work_max);
+        for start in (1..end).step_by(BATCH_LENGTH) {
+            let batch = changes.range(start..end.min(start + BATCH_LENGTH));
+            let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
+            let arrangements = (inputs.inputs, &*inputs.arrangements);
+            // This prefetches the left rows, and the entries of their keys.
+            LeftProbes::default().add_changes(
+                (join, definition),
+                batch.clone(),
+                (bindings, *scope),
+                arrangements,
+                buffers,
+                hasher,
+            );
+            batch.for_each(|change| _ = join.require_keys(definition, change, inputs, &mut self.context));
         }
     }
 

@@ -88,7 +88,7 @@ impl Circuit {
         {
             let join = (&self.delta_joins[join], &self.program.delta_joins[join]);
             let (bindings, inputs) = ((&self.bindings, step.output_scope), (&self.inputs[..], arrangements));
-            probes.add_changes(join, &queue.changes, bindings, inputs, buffers, hasher);
+            probes.add_changes(join, queue.changes.iter(), bindings, inputs, buffers, hasher);
         }
     }
 

@@ -11,7 +11,7 @@ use super::sorted_rows::RowOrder;
 use crate::collections::{
     HashIndex, Sequence, Slot, SlotAllocator, create_vector, grow_to, prefetch_element, prefetch_value,
 };
-use crate::tuple::{RowId, Source, Tuple, prefetch_tuple};
+use crate::tuple::{RowId, Source, Tuple, prefetch_sources, prefetch_tuple};
 
 const PREFETCHED_ID_COUNT_MAX: usize = 128;
 
@@ -98,6 +98,11 @@ impl ResultRows {
         self.entries.visit_range(indexes, &mut |entry| {
             visit(self.ids[entry.get_slot() as usize], self.get_tuple(*entry));
         });
+    }
+
+    /// Starts loading the stored rows at `indexes`.
+    pub fn prefetch_values(&self, indexes: Range<usize>) {
+        self.entries.visit_range(indexes, &mut |entry| prefetch_sources(self.get_tuple(*entry)));
     }
 
     /// Returns the index that a row has or would have.

@@ -14,7 +14,7 @@ use super::Buffers;
 use super::result_rows::ResultRows;
 use super::sorted_rows::RowOrder;
 use crate::hash::{KeyedHasher, combine_hashes};
-use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple};
+use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple, prefetch_sources};
 use crate::{Delta, IndexedKey, Limits, RowKey, ViewError};
 
 /// Stands for the missing neighbor of the first and last rows.
@@ -213,6 +213,7 @@ impl ViewResult {
     /// Returns the rows at `indexes`, which may extend beyond the last row, as inserts.
     pub fn build_snapshot(&self, indexes: Range<usize>, output: &OutputDefinition) -> Delta {
         let (mut delta, mut index) = (self.build_empty_delta(), indexes.start as u32);
+        self.rows.prefetch_values(indexes.clone());
         self.rows.visit_rows(indexes, |id, tuple| {
             let key = IndexedKey { key: self.compute_key(id, output), index };
             delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
@@ -229,6 +230,7 @@ impl ViewResult {
         buffers: &mut Buffers,
     ) -> Result<(), ViewError> {
         let mut row_count = 0;
+        changes.iter().flat_map(|change| &change.new).for_each(|tuple| prefetch_sources(tuple));
         for (id, tuple) in changes.iter().filter_map(|change| Some((change.id, change.new.as_ref()?))) {
             self.sums.add_values(id, tuple, 1, output);
             check_bytes(self.sums.byte_count, output)?;

@@ -2,8 +2,6 @@
 //!
 //! A batch holds the changes of one large record, or those of several instances that have a few each.
 
-use std::collections::VecDeque;
-
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -14,7 +12,7 @@ use crate::collections::{BATCH_LENGTH, MultiIndex, NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
 use crate::operator::row_table::RowTable;
 use crate::operator::{Buffers, CircuitInput};
-use crate::tuple::RowChange;
+use crate::tuple::{RowChange, prefetch_sources};
 
 type Batch<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
 
@@ -59,13 +57,14 @@ impl<'a> LeftProbes<'a> {
     pub fn add_changes(
         &mut self,
         (join, definition): (&'a DeltaJoin, &DeltaJoinDefinition),
-        changes: &'a VecDeque<RowChange>,
+        changes: impl Iterator<Item = &'a RowChange> + Clone,
         (bindings, scope): (&Bindings, ScopeId),
         (inputs, arrangements): (&[CircuitInput], &'a Slab<Arrangement>),
         Buffers { bytes, arena, .. }: &mut Buffers,
         hasher: &KeyedHasher,
     ) {
-        for change in changes.iter().take(BATCH_LENGTH) {
+        changes.clone().take(BATCH_LENGTH).flat_map(|change| &change.new).for_each(|tuple| prefetch_sources(tuple));
+        for change in changes.take(BATCH_LENGTH) {
             self.changes.push((join, change, NO_SLOT));
             let Some(new) = change.new.as_deref() else { continue };
             let left = bindings.get_environment(scope, change.binding, new);
