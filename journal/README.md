@@ -13,6 +13,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Profiles of an engine](engine-profile.md)
 - [Errors as values](errors-as-values.md)
 - [Set functions, full joins and regular expressions](ordinary-sql.md)
+- [Policies, views and SQL functions are inlined by the binder](inlined-definitions.md)
 - [Ordered indexes and pages](ordered-reads.md)
 - [Limits and aggregates beyond the first table](limit-pushdown.md)
 - [Window functions and recursive queries](windows-and-recursion.md)

@@ -10,6 +10,7 @@ mod collation;
 mod data_type;
 mod datetime;
 mod datum;
+mod definitions;
 mod error;
 mod expr;
 mod float_text;
@@ -44,11 +45,14 @@ pub use collation::{
 };
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};
+pub use definitions::{
+    Definitions, FunctionDefinition, FunctionParameter, Policy, Restriction, Subscriber, ViewDefinition,
+};
 pub use error::{EvaluationError, TypeError};
 pub use expr::{
     CollatedFunction, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly, find_common_type,
-    resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default, resolve_function, resolve_in_list,
-    resolve_operator, resolve_quantified,
+    is_builtin_function, resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default,
+    resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
 };
 pub use functions::{Builtin, RegularExpression, SetColumn, resolve_percentile, resolve_set_function};
 pub use json::{append_json, append_json_row, append_json_string, parse_json};

@@ -36,7 +36,7 @@ pub struct Names {
 }
 
 /// The SQL name of one table or user-defined type.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectName {
     /// `None` if `schema.sql` declares the object with neither a schema nor a search path.
     pub schema: Option<String>,

@@ -52,6 +52,8 @@ pub struct Schema {
     /// By the name of a query that would otherwise compile: why its result could differ from the upstream database's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub query_refusals: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "crate::Definitions::is_empty")]
+    pub definitions: Arc<crate::Definitions>,
 }
 
 /// A table or column that is not stored. Only a query or write that names it is refused.
@@ -136,6 +138,7 @@ impl Default for Schema {
             upstream_forks: BTreeMap::new(),
             proven_loss: None,
             query_refusals: BTreeMap::new(),
+            definitions: Arc::default(),
         }
     }
 }

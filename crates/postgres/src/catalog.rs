@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use livejoin_data::{DataType, EnumType, Names, ObjectName, Schema};
+use livejoin_data::{DataType, Definitions, EnumType, Names, ObjectName, Schema};
 use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 use serde_json::json;
@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::collation::TextCatalog;
 use crate::column_swaps::{RowVersionCounts, count_row_versions, mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
+use crate::definitions::read_definitions;
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::{Generation, KnownExpressions};
@@ -34,6 +35,8 @@ pub(crate) struct Catalog {
     pub settings: UpstreamSettings,
     #[serde(skip)]
     pub text: TextCatalog,
+    #[serde(skip)]
+    pub definitions: Definitions,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -218,6 +221,8 @@ impl Catalog {
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
+        let mut definitions = read_definitions(connection, source).await?;
+        let source = &source.include_definitions(&definitions);
         let words = serde_json::to_string(&list_words(&source.queries_sql)).expect("the words are strings");
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
         let sql = expand_sql(include_str!("catalog.sql"), publication)
@@ -233,6 +238,11 @@ impl Catalog {
                 generation.restore_expression(known_expressions.get(split_column_revision(revision).1));
             }
         }
+        // A table keeps the name that it was deployed with.
+        for name in definitions.views.iter_mut().map(|view| &mut view.name) {
+            name.is_visible &= !catalog.tables.iter().any(|it| it.sql_name.is_visible && it.sql_name.name == name.name);
+        }
+        catalog.definitions = definitions;
         mark_reused_names(connection, &mut catalog.tables).await?;
         mark_former_labels(connection, &mut catalog.tables).await?;
         count_row_versions(connection, &mut catalog.tables).await?;

@@ -21,6 +21,7 @@ mod collation;
 mod column_swaps;
 mod connection;
 mod decoder;
+mod definitions;
 mod error;
 mod event_reader;
 mod event_trigger;

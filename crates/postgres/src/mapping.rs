@@ -83,6 +83,7 @@ impl Mapping {
         let declarations = ApplicationSource { schema_sql: source.schema_sql.clone(), ..ApplicationSource::default() };
         let declarations = Application::compile(&declarations, None)?;
         let mut schema = build_schema(&catalog, source, &declarations, previous)?;
+        livejoin_sql::remove_replaced_policies(source, &mut schema)?;
         let application = Application::compile_each_query(Arc::new(schema.clone()), &source.queries_sql)?;
         let queries = application.list_queries().iter();
         let used_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
@@ -113,7 +114,7 @@ impl Mapping {
         Ok(Self {
             application,
             tables,
-            named_enum_ids: catalog.list_named_enums(&source.queries_sql),
+            named_enum_ids: catalog.list_named_enums(&catalog.definitions.append_texts(&source.queries_sql)),
             publication: catalog
                 .publication
                 .map(|it| Publication { is_complete: it.is_complete && !is_filtered, ..it }),
@@ -384,6 +385,7 @@ fn build_schema(
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),
+        definitions: Arc::new(catalog.definitions.clone()),
     })
 }
 

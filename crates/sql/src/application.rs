@@ -14,7 +14,7 @@ use crate::guard::{apply_guard, check_guard_form};
 use crate::mutation_query::{MUTATION_QUERY_NAME, compile_mutation_query};
 use crate::query::Query;
 use crate::query_file::{QueryText, split_queries};
-use crate::row_security::{find_row_security_problem, list_unrestricted_queries};
+use crate::row_security::{find_row_security_problem, list_unrestricted_queries, remove_replaced_policies};
 use crate::schema_file::{SchemaFile, build_schema};
 use crate::source::{
     ApplicationSource, CONFIG_FILE_NAME, Partitioning, QUERIES_FILE_NAME, SCHEMA_FILE_NAME, parse_config,
@@ -143,6 +143,8 @@ impl Application {
             .map_err(|error| error.attach_source(CONFIG_FILE_NAME, config_toml))?;
         file.separate_unsupported(partitioning.column.as_deref());
         let mut schema = build_schema(&file, &partitioning, &previous_schema).map_err(attach_schema)?;
+        schema.definitions = Arc::new(file.build_definitions(source.parse_subscriber()?));
+        remove_replaced_policies(source, &mut schema)?;
         schema.collations = define_system_collations(&schema, source);
         let warnings = file.warnings.into_iter().map(attach_schema).collect();
         let application = Self::compile_each_query(schema.into(), &source.queries_sql)?;
@@ -174,7 +176,8 @@ impl Application {
         let queries_sql = strip_byte_order_mark(queries_sql);
         let attach_queries = |error: SqlError| error.attach_source(QUERIES_FILE_NAME, queries_sql);
         let texts = split_queries(queries_sql).map_err(attach_queries)?;
-        add_library_zones(&mut schema, queries_sql);
+        let all_sql = schema.definitions.append_texts(queries_sql);
+        add_library_zones(&mut schema, &all_sql);
         let guard_names = texts.iter().filter_map(|text| Some(text.guard.as_ref()?.0.clone())).collect();
         let mut queries = Vec::new();
         let mut refused_queries = Vec::new();

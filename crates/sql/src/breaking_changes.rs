@@ -73,7 +73,12 @@ impl Input<'_> {
 
 fn list_inputs(query: &Query) -> Vec<Input<'_>> {
     let inputs = [query].into_iter().chain(query.guard.as_deref()).flat_map(|query| {
-        query.parameters.iter().map(|it| Input { parameter: it, is_required: query.get_default(&it.name).is_none() })
+        let is_listed = |it: &&Parameter| query.token_projections.get(&it.name).is_none_or(|it| it.is_required);
+        query
+            .parameters
+            .iter()
+            .filter(is_listed)
+            .map(|it| Input { parameter: it, is_required: query.get_default(&it.name).is_none() })
     });
     inputs.collect()
 }

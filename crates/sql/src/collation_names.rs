@@ -22,7 +22,9 @@ impl ApplicationSource {
 /// Defines the collations that the columns of `schema` and the queries of `source` name, from this machine's libraries.
 pub(crate) fn define_system_collations(schema: &Schema, source: &ApplicationSource) -> Collations {
     let columns = schema.tables.iter().flat_map(|table| table.list_columns());
-    let names = columns.filter_map(|(_, column)| column.collation.clone()).chain(source.list_collation_names());
+    let names = columns
+        .filter_map(|(_, column)| column.collation.clone())
+        .chain(source.include_definitions(&schema.definitions).list_collation_names());
     let named = names.filter_map(|name| CollationDefinition::from_system_name(&name).map(|it| (name, it)));
     Collations { named: named.collect(), ..Collations::default() }
 }

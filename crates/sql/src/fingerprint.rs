@@ -30,7 +30,8 @@ impl FieldHasher {
 /// Returns the names and types of the parameters, and those of the result columns.
 fn list_signature(statement: &BoundStatement, map_type: impl Fn(&DataType) -> DataType) -> [Vec<(&str, DataType)>; 2] {
     let BoundStatement { variables, columns, .. } = statement;
-    let parameters = variables.infos[..variables.parameter_count].iter().map(|it| (&*it.name, map_type(&it.data_type)));
+    let parameter_count = variables.parameter_count - statement.token_projections.len();
+    let parameters = variables.infos[..parameter_count].iter().map(|it| (&*it.name, map_type(&it.data_type)));
     let columns = columns.iter().map(|(name, variable)| (&**name, map_type(&variables.get_info(*variable).data_type)));
     [parameters.collect(), columns.collect()]
 }
@@ -71,6 +72,7 @@ pub(crate) fn compute_fingerprint(schema: &Schema, text: &QueryText, statement: 
     }
     hasher.add_field(BTreeSet::from_iter(statement.collations.iter().map(|collation| collation.get_fingerprint())));
     hasher.add_field((&statement.field_names, &statement.empty_table_names, statement.rounded_comparison_count));
+    statement.used_definitions.iter().for_each(|definition| hasher.add_field(definition));
     hasher.compute_hash()
 }
 

@@ -54,7 +54,7 @@ pub use plan::*;
 pub use query::{JsonObject, Parameter, ParameterError, Query, ResultColumn};
 pub use ranges::ScanRange;
 pub use routing::{RequiredRoutings, withdraw_routings};
-pub use row_security::{find_row_security_problem, list_unrestricted_queries};
+pub use row_security::{find_row_security_problem, list_unrestricted_queries, remove_replaced_policies};
 pub use schema_file::check_stream_count;
 pub use source::ApplicationSource;
 pub use time_bounds::{TimeBound, TimeComparison};

@@ -33,3 +33,6 @@ pub(crate) const GUARDED_ELEMENT_COUNT_MAX: usize = 256;
 pub(crate) fn create_nesting_error(location: Location) -> SqlError {
     SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))
 }
+
+/// The uses of views, functions and policies in one query, including those within them.
+pub(crate) const INLINED_DEFINITION_COUNT_MAX: usize = 1_000;

@@ -7,8 +7,11 @@ use sqlparser::tokenizer::Token;
 
 use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
 
-/// Returns the `Table::name` that the dot-separated `parts` refer to. The table may be an unsupported one.
+/// Returns the `Table::name` that the dot-separated `parts` refer to. The table may be an unsupported one, or a view.
 pub(crate) fn find_table_key(schema: &Schema, parts: &[String]) -> Option<String> {
+    if let Some(view) = schema.definitions.views.iter().find(|view| view.name.is_named(parts)) {
+        return Some(view.name.key.clone());
+    }
     match &schema.names {
         Some(names) => names.find_table(parts).map(|table| table.key.clone()),
         None => {
@@ -24,6 +27,16 @@ pub(crate) fn parse_name(text: &str) -> Option<Vec<String>> {
     let tokens = tokenize_without_whitespace(text).ok()?;
     let mut cursor = Cursor::new(&tokens);
     cursor.read_name_parts().ok().filter(|_| cursor.is_empty())
+}
+
+/// Returns the schemas of the value of a `search_path`, in which they are identifiers or strings.
+pub(crate) fn parse_search_path(text: &str) -> Vec<String> {
+    let tokens = tokenize_without_whitespace(text).unwrap_or_default();
+    let read_name = |mut element: Cursor<'_>| match element.peek_token() {
+        Token::SingleQuotedString(name) => Some(name.clone()),
+        _ => element.read_identifier().ok(),
+    };
+    Cursor::new(&tokens).read_elements().into_iter().filter_map(read_name).collect()
 }
 
 /// Returns every pair `a.b` of identifiers in `sql`. Those include all of its schema-qualified table names.

@@ -12,8 +12,8 @@ use serde_json::value::RawValue;
 use sqlparser::tokenizer::Token;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::binder::{BoundStatement, bind_statement};
-use crate::error::{Result, abbreviate_text, format_suggestion};
+use crate::binder::{BoundStatement, DEFINITION_LINE_MIN, TokenProjection, bind_statement};
+use crate::error::{Result, SqlError, abbreviate_text, format_suggestion};
 use crate::fingerprint::{combine_fingerprints, compute_fingerprint, compute_signature_hash};
 use crate::guard::check_optional_claim;
 use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
@@ -61,6 +61,8 @@ pub struct Query {
     pub partition_value: Option<Scalar>,
     /// See `BoundStatement::unqualified_table_locations`.
     pub(crate) unqualified_table_locations: BTreeSet<sqlparser::tokenizer::Location>,
+    /// See `BoundStatement::token_projections`.
+    pub(crate) token_projections: BTreeMap<String, TokenProjection>,
     partition_count: u32,
     cluster_version: ProtocolVersion,
     settings: Arc<SessionSettings>,
@@ -107,12 +109,28 @@ pub enum ParameterError {
 
 impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
+        Self::compile_statement(schema, user_types, text).map_err(|error| match error.location.line {
+            DEFINITION_LINE_MIN.. => SqlError { location: text.location, ..error },
+            _ => error,
+        })
+    }
+
+    fn compile_statement(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         text.error.clone().map_or(Ok(()), Err)?;
         let statement = bind_statement(schema, user_types, &text.tokens)?;
         text.defaults.iter().try_for_each(|declaration| check_optional_claim(&statement, declaration))?;
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
-        let BoundStatement { variables, block, columns, order, clock, unqualified_table_locations, .. } = statement;
+        let BoundStatement {
+            variables,
+            block,
+            columns,
+            order,
+            clock,
+            unqualified_table_locations,
+            token_projections,
+            ..
+        } = statement;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
         let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
         clock.check_plan(&plan)?;
@@ -120,7 +138,10 @@ impl Query {
         let build_parameter = |variable: &Variable| {
             let name = plan.variables[variable.get_index()].name.trim_start_matches(':').to_owned();
             // The prefix is matched in any case, so that `:JWT_sub` cannot become a client's parameter.
-            let claim = has_claim_prefix(&name).then(|| name[CLAIM_PREFIX.len()..].to_owned());
+            let claim = match token_projections.get(&name) {
+                Some(projection) => Some(projection.claim.clone().unwrap_or_else(|| "*".to_owned())),
+                None => has_claim_prefix(&name).then(|| name[CLAIM_PREFIX.len()..].to_owned()),
+            };
             Parameter { name, data_type: plan.get_type(*variable).clone(), claim }
         };
         let build_column =
@@ -138,6 +159,7 @@ impl Query {
             plan,
             partition_value,
             unqualified_table_locations,
+            token_projections,
             partition_count: schema.partition_count,
             cluster_version: schema.cluster_version,
             settings: schema.settings.clone(),
@@ -230,7 +252,11 @@ impl Query {
     ) -> Result<Vec<u8>, ParameterError> {
         let (mut row, arena) = (Vec::new(), Bump::new());
         for Parameter { name, data_type, claim } in parameters {
-            let json = claim.as_ref().map_or_else(|| params.get(name), |claim| claims.get(claim));
+            let projected = self.token_projections.get(name).map(|projection| projection.select_claims(claims));
+            let json = match &projected {
+                Some(object) => object.as_ref(),
+                None => claim.as_ref().map_or_else(|| params.get(name), |claim| claims.get(claim)),
+            };
             let json = json.map(Box::as_ref).or_else(|| self.get_default(name)).ok_or_else(|| match claim {
                 Some(claim) => ParameterError::MissingClaim { query: self.name.clone(), claim: claim.clone() },
                 None => ParameterError::Missing { name: name.clone(), data_type: data_type.clone() },

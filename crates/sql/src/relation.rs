@@ -168,8 +168,12 @@ impl Block {
 
     /// Returns a block with any one row of this one.
     pub fn take_one_row(self) -> Self {
+        self.take_first_row(Vec::new())
+    }
+
+    pub fn take_first_row(self, order: Vec<SortKey>) -> Self {
         let limit = Some(Scalar::new_literal(Datum::Integer(1), DataType::BigInt));
-        Item::TopK(TopK { input: self, order: Vec::new(), limit, offset: None }).into()
+        Item::TopK(TopK { input: self, order, limit, offset: None }).into()
     }
 
     pub fn add_predicate(&mut self, predicate: Scalar) {

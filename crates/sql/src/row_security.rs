@@ -1,4 +1,4 @@
-//! Tables with row level security. Policies are not applied, so an application must state that it replaces them.
+//! Tables with row level security. An application must name the role whose policies apply, or state that it replaces them.
 
 use std::collections::BTreeMap;
 
@@ -87,13 +87,26 @@ fn list_replaced_tables(source: &ApplicationSource, schema: &Schema) -> Result<V
     Ok(source.list_row_security_replacements()?.iter().filter_map(find_key).collect())
 }
 
+/// Removes the policies of the tables of `replaced_by_queries` from `schema`.
+pub fn remove_replaced_policies(source: &ApplicationSource, schema: &mut Schema) -> Result<(), CompileError> {
+    let table_keys = list_replaced_tables(source, schema)?;
+    let tables = schema.names.iter().flat_map(|names| &names.tables).filter(|table| table_keys.contains(&table.key));
+    for parts in tables.map(|table| [table.get_schema_name().to_owned(), table.name.clone()]) {
+        let restrictions = &mut std::sync::Arc::make_mut(&mut schema.definitions).restrictions;
+        restrictions.iter_mut().filter(|it| it.relation.is_named(&parts)).for_each(|it| it.policies = None);
+    }
+    Ok(())
+}
+
 /// Returns why queries must not read the table `table_name`, which has row level security, or `None` if they may.
 pub fn find_row_security_problem(
     source: &ApplicationSource,
     schema: &Schema,
     table_name: &str,
 ) -> Result<Option<String>, CompileError> {
-    if list_replaced_tables(source, schema)?.iter().any(|name| name == table_name) {
+    if schema.definitions.subscriber.is_some()
+        || list_replaced_tables(source, schema)?.iter().any(|it| it == table_name)
+    {
         return Ok(None);
     }
     let object = schema.names.iter().flat_map(|names| &names.tables).find(|table| table.key == table_name);
@@ -103,8 +116,9 @@ pub fn find_row_security_problem(
         None => table_name.to_owned(),
     };
     Ok(Some(format!(
-        "it has row level security, whose policies livejoin does not apply. Restrict its rows with claims or a guard \
-         in every query that reads it, and then state so in {CONFIG_FILE_NAME}:\n\
+        "it has row level security. To apply its policies, name the subscribers' role in {CONFIG_FILE_NAME}:\n\
+         [row_level_security]\nrole = \"ROLE\"\n\
+         Or restrict its rows with claims or a guard in every query that reads it, and then state so:\n\
          [row_level_security]\nreplaced_by_queries = [{}]",
         toml::Value::from(sql_name)
     )))

@@ -1,9 +1,10 @@
 //! The files of an application directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
+use livejoin_data::{Definitions, Subscriber};
 use serde::Deserialize;
 use sqlparser::tokenizer::Location;
 use toml::Spanned;
@@ -58,6 +59,24 @@ impl ApplicationSource {
         Ok(config.row_level_security.replaced_by_queries)
     }
 
+    /// Returns the role of `[row_level_security]` with its settings, if it has one.
+    pub fn parse_subscriber(&self) -> Result<Option<Subscriber>, CompileError> {
+        let text = strip_byte_order_mark(self.config_toml.as_deref().unwrap_or_default());
+        let attach_config = |error: SqlError| error.attach_source(CONFIG_FILE_NAME, text);
+        let RowSecurityTable { role, settings, .. } =
+            parse_config_file(text).map_err(attach_config)?.row_level_security;
+        if let (None, Some(settings)) = (&role, &settings) {
+            let location = locate_offset(text, settings.span().start);
+            return Err(attach_config(SqlError::new(location, "settings need a role, as in role = \"authenticated\"")));
+        }
+        Ok(role.map(|role| Subscriber { role, setting_claims: settings.map(Spanned::into_inner).unwrap_or_default() }))
+    }
+
+    /// Returns these files with the SQL of `definitions` after the queries, for a search for the names that they use.
+    pub fn include_definitions(&self, definitions: &Definitions) -> Self {
+        Self { queries_sql: definitions.append_texts(&self.queries_sql), ..self.clone() }
+    }
+
     /// Returns pairs of a schema name and a table name, among which are all qualified table names of the application.
     pub fn list_qualified_names(&self) -> BTreeSet<[String; 2]> {
         [&self.schema_sql, &self.queries_sql].into_iter().flat_map(|sql| list_identifier_pairs(sql)).collect()
@@ -101,7 +120,10 @@ struct ConfigFile {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RowSecurityTable {
+    #[serde(default)]
     replaced_by_queries: Vec<String>,
+    role: Option<String>,
+    settings: Option<Spanned<BTreeMap<String, String>>>,
 }
 
 #[derive(Default, Deserialize)]

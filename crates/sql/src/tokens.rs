@@ -56,6 +56,25 @@ pub(crate) fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Returns a text that both this tokenizer and PostgreSQL read as `token`.
+pub(crate) fn format_token(token: &Token) -> String {
+    match (token, get_string_value(token)) {
+        (Token::Word(word), _) if word.quote_style.is_some() => quote_identifier(&word.value),
+        (_, Some(text)) => format!("'{}'", text.replace('\'', "''")),
+        _ => token.to_string(),
+    }
+}
+
+/// Separates the tokens that were not adjacent by one space.
+pub(crate) fn format_tokens(tokens: &[TokenWithSpan]) -> String {
+    let mut text = String::new();
+    for (index, token) in tokens.iter().enumerate() {
+        text.extend((index > 0 && tokens[index - 1].span.end != token.span.start).then_some(' '));
+        text += &format_token(&token.token);
+    }
+    text
+}
+
 /// Folds an unquoted identifier to lowercase, as PostgreSQL does.
 pub(crate) fn fold_identifier(value: &str, quote_style: Option<char>) -> String {
     if quote_style.is_some() { value.to_owned() } else { value.to_ascii_lowercase() }

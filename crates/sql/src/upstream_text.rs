@@ -63,15 +63,11 @@ fn format_table_name(token: &Token, schema: &Schema) -> Option<String> {
 
 fn format_token(token: &Token, query: &Query, schema: &Schema) -> String {
     match token {
-        Token::Word(word) if word.quote_style.is_some() => quote_identifier(&word.value),
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => {
-            format!("'{}'", text.replace('\'', "''"))
-        }
         Token::Placeholder(name) => {
             let parameter = query.parameters.iter().find(|parameter| parameter.name == name[1..]);
             parameter.map_or("NULL".to_owned(), |it| format!("(NULL::{})", format_type(&it.data_type, schema)))
         }
-        other => other.to_string(),
+        other => crate::tokens::format_token(other),
     }
 }
 

@@ -352,7 +352,10 @@ fn refuse_a_query_of_a_table_with_row_level_security() {
         CREATE TABLE notes_1 PARTITION OF app.\"Notes\" DEFAULT; ALTER TABLE notes_1 ENABLE ROW LEVEL SECURITY;";
     let query_sql = "SELECT id FROM app.\"Notes\" WHERE id = :jwt_sub";
     let message = compile_with_config(schema_sql, query_sql, "").unwrap_err();
-    compile_with_config(schema_sql, query_sql, message.split_once("livejoin.toml:\n").expect(&message).1).unwrap();
+    let (role_config, rest) = message.split_once("livejoin.toml:\n").expect(&message).1.split_once("Or ").unwrap();
+    for config in [role_config, rest.split_once(":\n").unwrap().1] {
+        compile_with_config(schema_sql, query_sql, config).unwrap();
+    }
     compile_with_config(schema_sql, "SELECT 1 AS one", "").unwrap();
 }
 

@@ -17,7 +17,8 @@ pub use collated::CollatedFunction;
 pub(crate) use overload::Signature;
 pub(crate) use resolve::create_undefined_error;
 pub use resolve::{
-    resolve_array, resolve_case, resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
+    is_builtin_function, resolve_array, resolve_case, resolve_function, resolve_in_list, resolve_operator,
+    resolve_quantified,
 };
 pub use settings::{ConfiguredFunction, SettingsBinder};
 

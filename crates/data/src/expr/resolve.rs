@@ -91,6 +91,13 @@ pub fn resolve_function<C: Clone>(name: &str, mut arguments: Vec<Expr<C>>) -> Re
 }
 
 /// The result has the type of the first argument, after any conversion that PostgreSQL's `=` operator needs.
+/// Returns whether a built-in function or aggregate has the unqualified `name`.
+pub fn is_builtin_function(name: &str) -> bool {
+    ["coalesce", "greatest", "least", "nullif", "now", "current_setting", "row_to_json"].contains(&name)
+        || crate::is_aggregate(name)
+        || !functions::find_overloads(name).is_empty()
+}
+
 fn resolve_null_if<C: Clone>(arguments: Vec<Expr<C>>) -> Resolved<C> {
     let first_type = arguments[0].data_type.clone();
     // A local time that a transition skips does not survive a conversion to UTC and back.

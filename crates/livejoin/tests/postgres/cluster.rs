@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const JWT_SECRET: &str = "a secret of at least thirty-two bytes";
+pub const JWT_SECRET: &str = "a secret of at least thirty-two bytes";
 pub const ADMIN_TOKEN: &str = "an admin token for tests";
 pub const PARTITION_COUNT: u32 = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);

@@ -6,6 +6,7 @@ mod cluster;
 mod collations;
 mod connection_strings;
 mod database;
+mod definitions;
 mod deploys;
 mod dev;
 mod expected_failures;

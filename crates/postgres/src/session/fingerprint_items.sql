@@ -31,4 +31,5 @@
         WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = :publication) AND prrelid = ANY(:relation_ids)
     UNION ALL SELECT 0, xmax, NULL FROM pg_publication_namespace
         WHERE pnpubid = (SELECT oid FROM pg_publication WHERE pubname = :publication)
+    :definition_items
 ) items (object_id, writer_xid, item)

@@ -23,6 +23,7 @@ use super::revert_guard::{INDEX_SCAN_SETTINGS_SQL, RevertGuard, TableStates};
 use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
+use crate::definitions::build_definition_items_sql;
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
@@ -118,7 +119,8 @@ impl SchemaGuard {
             .replace(":relation_ids", &relation_ids)
             .replace(":substitute_ids", &format_id_array(mappings.iter().flat_map(|it| list_substitute_ids(it))))
             .replace(":overload_items", &build_overload_items_sql(connection, &queries_sql).await?)
-            .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
+            .replace(":enum_ids", &format_id_array(enum_ids.into_iter()))
+            .replace(":definition_items", &String::from_iter(mappings.iter().map(|it| build_definition_items_sql(it))));
         let fingerprint_sql = include_str!("fingerprint.sql")
             .replace(":relation_ids", &relation_ids)
             .replace(":full_xid", include_str!("full_xid.sql"))

@@ -152,6 +152,13 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
 
     fn bind_column(&mut self, identifiers: &[&Ident]) -> Result<Scalar> {
         let location = self.binder.location;
+        if let Some(value) = self.binder.inlining.context.arguments.as_ref().and_then(|it| it.find_named(identifiers))
+            && let [qualifier @ .., name] = identifiers
+            && (qualifier.is_empty() && self.scope.find_column(name)?.is_none()
+                || !qualifier.is_empty() && self.scope.resolve_column(qualifier, name, self.binder.schema).is_err())
+        {
+            return Ok(value);
+        }
         let variable = match *identifiers {
             [name]
                 if self.scope.find_column(name)?.is_none() && self.scope.find_relation(&get_name(name)).is_some() =>
@@ -211,6 +218,12 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             | Value::EscapedStringLiteral(text)
             | Value::UnicodeStringLiteral(text)
             | Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => Ok(Scalar::new_string(text)),
+            Value::Placeholder(name)
+                if let Some(value) =
+                    self.binder.inlining.context.arguments.as_ref().and_then(|it| it.find_numbered(name)) =>
+            {
+                Ok(value)
+            }
             Value::Placeholder(name) if let Some(parameter) = self.binder.variables.find_parameter(name) => {
                 Ok(self.binder.variables.build_reference(parameter))
             }
@@ -219,6 +232,10 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
     }
 
     fn resolve_type(&self, data_type: &ast::DataType) -> Result<DataType> {
+        // PostgreSQL prints a literal that is compared with `current_user` as a `name`.
+        if self.binder.inlining.is_in_definition() && data_type.to_string() == "name" {
+            return Ok(DataType::Text);
+        }
         parse_type_name(&data_type.to_string(), self.binder.user_types)
             .map_err(|error| SqlError { location: self.binder.location, ..error })
     }
@@ -285,13 +302,19 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             }
             values.push(value);
         }
-        self.check_resolved(resolve_function(name, values))
+        match self.binder.bind_session_function(name, &values)? {
+            Some(value) => Ok(value),
+            None => self.check_resolved(resolve_function(name, values)),
+        }
     }
 
     fn bind_function(&mut self, function: &ast::Function) -> Result<Scalar> {
         let location = self.binder.location;
         let ast::Function { name, uses_odbc_syntax, parameters, args, within_group, filter, null_treatment, over } =
             function;
+        if let Some(call) = self.resolve_user_function(function)? {
+            return self.bind_function_value(&call);
+        }
         let parts = read_name_parts(name, location)?;
         if parts.len() > 1 && parts[0] != "pg_catalog" && self.binder.schema.names.is_some() {
             bail!(location, "function {} is not supported; built-in functions are in pg_catalog", parts.join("."));

@@ -142,6 +142,10 @@ impl Binder<'_> {
     fn bind_factor(&mut self, factor: &TableFactor, scope: Scope<'_>, lateral_scope: Scope<'_>) -> Result<BoundFrom> {
         let location = self.locate_factor(factor);
         self.location = location;
+        if let Some((mut from, alias)) = self.bind_function_factor(factor, lateral_scope)? {
+            alias.iter().try_for_each(|alias| apply_alias(&mut from.namespace, alias))?;
+            return Ok(from);
+        }
         if let Some(call) = self.read_set_call(factor)? {
             let mut from = self.bind_set_call(&call, lateral_scope)?;
             call.alias.iter().try_for_each(|alias| apply_alias(&mut from.namespace, alias))?;
@@ -201,7 +205,12 @@ impl Binder<'_> {
         if let Some((table, scope)) = scope.find_common_table(&name).filter(|_| object_name.0.len() == 1) {
             return self.bind_common_table(table, scope);
         }
+        let parts = self.qualify_relation(parts);
+        let relation_name = alias.or(list_name_parts(object_name).last()).map(get_name).unwrap_or(name.clone());
         let table_key = find_table_key(self.schema, &parts);
+        if let Some(view) = self.schema.definitions.views.iter().find(|view| view.name.is_named(&parts)) {
+            return self.bind_view(view, relation_name);
+        }
         if let Some(table) = table_key.as_ref().and_then(|key| self.schema.find_unsupported(key, None)) {
             bail!(location, "{table}");
         }
@@ -213,7 +222,6 @@ impl Binder<'_> {
         if let [part] = &object_name.0[..] {
             self.unqualified_table_locations.extend(part.as_ident().map(|ident| ident.span.start));
         }
-        let relation_name = alias.or(list_name_parts(object_name).last()).map(get_name).unwrap_or(name);
         let mut reference = TableReference { table: table.id, alias: relation_name.clone(), columns: Vec::new() };
         let mut columns = Vec::new();
         for (index, column) in table.list_columns() {
@@ -253,7 +261,10 @@ impl Binder<'_> {
             block.add_predicate(Scalar::new_boolean(false));
             self.empty_table_names.push(table.name.clone());
         }
-        Ok(BoundFrom { block, namespace, order: Vec::new() })
+        let mut from = BoundFrom { block, namespace, order: Vec::new() };
+        let mut names = self.schema.names.iter().flat_map(|names| &names.tables);
+        names.find(|name| name.key == table.name).map_or(Ok(()), |name| self.apply_restriction(name, &mut from))?;
+        Ok(from)
     }
 
     /// Binds a `WITH` query again for each use, so that each use gets its own predicates and lookups.

@@ -5,13 +5,16 @@
 //! [`parameter_types`] defines which context is the first.
 
 mod aggregate;
+mod claims;
 mod clock;
 mod collation;
+mod definitions;
 mod derivation;
 mod domain_arrays;
 mod expression;
 mod from;
 mod full_join;
+mod functions;
 mod operator;
 mod order;
 mod parameter_types;
@@ -38,9 +41,11 @@ use livejoin_data::{
 use sqlparser::ast;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+pub(crate) use self::claims::TokenProjection;
 pub(crate) use self::clock::ClockUses;
 pub(crate) use self::collation::COLLATION_MISMATCH_TEXT;
 use self::collation::{CollationResolver, remove_markers};
+pub(crate) use self::definitions::DEFINITION_LINE_MIN;
 use self::expression::ExpressionBinder;
 use self::parameter_types::ClauseOrder;
 use self::recursion::OpenCommonTable;
@@ -75,6 +80,10 @@ pub(crate) struct BoundStatement {
     pub unqualified_table_locations: BTreeSet<Location>,
     /// The number of operands that are rounded like the elements of an array of a domain.
     pub rounded_comparison_count: usize,
+    /// The JSON form of each view, function and policy that the result depends on.
+    pub used_definitions: BTreeSet<String>,
+    /// By the name of each parameter that holds a part of the token. Those follow the statement's own.
+    pub token_projections: BTreeMap<String, TokenProjection>,
 }
 
 pub(crate) fn bind_statement(
@@ -107,7 +116,9 @@ fn bind_syntax_tree(
     let infer_types = |parameters: &[VariableInfo], clause_order: ClauseOrder| {
         let mut binder = Binder::new(schema, user_types, parameters.to_vec(), cursor.get_location());
         binder.clause_order = clause_order;
-        binder.bind_query(statement, Scope::ROOT).map(|_| binder)
+        let query = binder.bind_query(statement, Scope::ROOT)?;
+        binder.token_parameters = binder.list_token_parameters(&query.block);
+        Ok::<_, SqlError>(binder)
     };
     let mut parameters = collect_parameters(tokens)?;
     let mut binder = infer_types(&parameters, clause_order)?;
@@ -124,6 +135,7 @@ fn bind_syntax_tree(
     let query_locations = binder.whole_rows.query_locations;
     let mut parameters = binder.variables.infos;
     parameters.truncate(binder.variables.parameter_count);
+    parameters.extend(binder.token_parameters);
     for parameter in parameters.iter_mut().filter(|parameter| parameter.data_type == DataType::Unknown) {
         parameter.data_type = DataType::Text;
     }
@@ -140,7 +152,11 @@ fn bind_syntax_tree(
     binder.check_domain_inputs(&query.block)?;
 
     let columns = rename_repeated_columns(query.columns.into_iter().map(|it| (it.name, it.variable)).collect());
+    let is_parameter = |variable: &Variable| variable.get_index() < binder.variables.parameter_count;
+    let projections = binder.token_projections.into_iter().filter(|(_, (variable, _))| is_parameter(variable));
     Ok(BoundStatement {
+        token_projections: projections.map(|(name, (_, projection))| (name[1..].to_owned(), projection)).collect(),
+        used_definitions: binder.inlining.used_definitions,
         variables: binder.variables,
         block: query.block,
         columns,
@@ -241,6 +257,10 @@ struct Binder<'a> {
     collations: CollationResolver<'a>,
     clock: ClockUses,
     whole_rows: WholeRows,
+    inlining: definitions::Inlining<'a>,
+    token_projections: claims::TokenProjections,
+    /// The result of `list_token_parameters`, after a pass that infers types.
+    token_parameters: Vec<VariableInfo>,
     clause_order: ClauseOrder,
     /// Types that apply at the end of the current query, unless another context has typed the parameter by then.
     postponed_types: Vec<(Variable, DataType)>,
@@ -271,7 +291,12 @@ struct Binder<'a> {
 
 impl<'a> Binder<'a> {
     fn new(schema: &'a Schema, user_types: &'a UserTypes, parameters: Vec<VariableInfo>, location: Location) -> Self {
+        let mut inlining = definitions::Inlining::default();
+        inlining.context.current_role = schema.definitions.subscriber.as_ref().map(|subscriber| &*subscriber.role);
         Self {
+            inlining,
+            token_projections: BTreeMap::new(),
+            token_parameters: Vec::new(),
             schema,
             user_types,
             settings: SettingsBinder::new(schema.settings.clone()),
@@ -337,6 +362,7 @@ impl<'a> Binder<'a> {
         if let Some(column) = self.unsupported_columns.get(&variable) {
             return Err(SqlError::new(location, column));
         }
+        self.check_column_privilege(variable, location)?;
         let reference = self.variables.build_reference(variable);
         Ok(match self.foreign_columns.get(&variable) {
             Some(foreign_type) => self.settings.bind_foreign_column(reference, foreign_type),

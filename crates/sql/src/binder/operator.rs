@@ -79,7 +79,8 @@ impl ExpressionBinder<'_, '_> {
     }
 
     fn apply_operator(&mut self, name: &str, operands: &[&Expr]) -> Result<Scalar> {
-        let operands = self.bind_expressions(operands.iter().copied())?;
+        let mut operands = self.bind_expressions(operands.iter().copied())?;
+        self.binder.project_token(name, &mut operands);
         self.check_resolved(resolve_operator(name, operands))
     }
 

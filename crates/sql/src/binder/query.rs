@@ -36,6 +36,8 @@ pub(super) struct OutputColumn {
 
 impl Binder<'_> {
     pub(super) fn bind_query(&mut self, query: &ast::Query, scope: Scope<'_>) -> Result<BoundQuery> {
+        let rewritten_query = self.rewrite_set_selection(query)?;
+        let query = rewritten_query.as_ref().unwrap_or(query);
         self.bind_nested(locate_query(query).unwrap_or(self.location), |binder| {
             check_query_clauses(query, binder.location)?;
             let common_tables = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);

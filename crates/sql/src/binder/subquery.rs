@@ -25,7 +25,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         for conjunct in flatten_chain(condition, &BinaryOperator::And) {
             let mut binder = ExpressionBinder::new(self, scope, clause);
-            if !binder.bind_semi_join(conjunct)? {
+            if !binder.bind_function_condition(conjunct, block)? && !binder.bind_semi_join(conjunct)? {
                 block.add_predicate(binder.bind_boolean(conjunct, clause)?);
             }
             block.items.append(&mut binder.items);
@@ -103,6 +103,15 @@ impl ExpressionBinder<'_, '_> {
     }
 
     pub(super) fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Scalar> {
+        // Policies wrap calls in `(SELECT ...)`, which would hide that they read only claims.
+        if self.binder.inlining.is_in_definition()
+            && let Some(expression @ Expr::Function(call)) = super::functions::as_plain_expression(query)
+            && matches!(&call.args, ast::FunctionArguments::List(list) if list.args.is_empty() || call.name.to_string() == "current_setting")
+            && self.binder.rewrite_set_selection(query)?.is_none()
+            && call.over.is_none()
+        {
+            return self.bind_expression(expression);
+        }
         let location = locate_query(query);
         let query = self.binder.bind_query(query, self.scope)?;
         let column = self.get_only_column(&query)?;
@@ -197,7 +206,7 @@ impl ExpressionBinder<'_, '_> {
         self.binder.assign_collations(comparison, self.binder.location)
     }
 
-    fn get_only_column(&self, query: &BoundQuery) -> Result<Variable> {
+    pub(super) fn get_only_column(&self, query: &BoundQuery) -> Result<Variable> {
         match query.columns.as_slice() {
             [column] => Ok(column.variable),
             columns => bail!(self.binder.location, "the subquery must return one column, not {}", columns.len()),
@@ -223,7 +232,7 @@ impl ExpressionBinder<'_, '_> {
 
     /// A subquery skips the views whose parameters exclude it. It runs for all rows of any other view, which then share its
     /// instances. Its error is a value, which the enclosing `CASE`, `COALESCE`, `AND` or `OR` need not read.
-    fn add_subquery(&mut self, input: Block) {
+    pub(super) fn add_subquery(&mut self, input: Block) {
         let is_applicable = |guard: &&Scalar| self.binder.variables.is_view_constant(guard) && !guard.can_fail();
         let gate = scalar::join_predicates(self.guards.iter().filter(is_applicable).cloned().collect());
         self.binder.non_null_variables = &self.binder.non_null_variables - &input.list_outputs();

@@ -1,9 +1,10 @@
 //! Reads `schema.sql`, written by hand or by `pg_dump --schema-only`.
 //!
-//! Only tables, enums and domains determine a result. Statements about other objects are recognized by their first
+//! Only tables, enums, domains and what [`definitions`] reads determine a result. Statements about other objects are recognized by their first
 //! keywords and skipped, so their syntax does not need a parser. A statement that changes a table in a way that is
 //! not understood is refused. A table or column that cannot be stored is left out, and refused only where it is used.
 
+mod definitions;
 mod evolution;
 mod names;
 mod table;
@@ -12,7 +13,7 @@ mod unenforced;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Collations, DataType, EnumType, Names, Schema, UnsupportedObject};
+use livejoin_data::{Collations, DataType, Definitions, EnumType, Names, Schema, Subscriber, UnsupportedObject};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
@@ -25,7 +26,7 @@ use crate::type_name::{UserTypes, index_user_types};
 
 #[rustfmt::skip]
 const SKIPPED_COMMANDS: &[&str] = &[
-    "set", "reset", "select", "comment", "grant", "revoke", "begin", "start", "commit", "end", "security label",
+    "set", "reset", "select", "comment", "begin", "start", "commit", "end", "security label",
     "analyze", "refresh",
 ];
 
@@ -43,6 +44,7 @@ pub(crate) struct SchemaFile {
     tables: Vec<TableDefinition>,
     unsupported: Vec<(Location, UnsupportedObject)>,
     declared_names: DeclaredNames,
+    definitions: definitions::DeclaredDefinitions,
     types_by_key: BTreeMap<String, DataType>,
     user_types: UserTypes,
     /// The entries of `types_by_key` that are domains with a default.
@@ -125,6 +127,11 @@ impl SchemaFile {
         self.tables.iter().flat_map(|table| &table.columns).map(|definition| definition.column.name.as_str())
     }
 
+    pub fn build_definitions(&self, subscriber: Option<Subscriber>) -> Definitions {
+        self.definitions
+            .build_definitions(&self.declared_names, subscriber, |it| self.row_security_tables.contains_key(it))
+    }
+
     pub fn get_names(&self) -> &Names {
         &self.declared_names.names
     }
@@ -153,7 +160,10 @@ impl SchemaFile {
             self.declared_names.set_search_path(cursor)?;
             self.index_types();
             Ok(())
-        } else if cursor.is_empty() || cursor.consume_any(SKIPPED_COMMANDS) {
+        } else if cursor.is_empty()
+            || cursor.consume_any(SKIPPED_COMMANDS)
+            || self.definitions.apply_statement(check_semicolon(cursor)?, &self.declared_names)?
+        {
             Ok(())
         } else if cursor.consume_keywords("create") {
             cursor.consume_any(&["or replace", "unlogged"]);
@@ -257,6 +267,10 @@ impl SchemaFile {
                 self.row_security_tables.insert(name.clone(), action.get_location());
             } else if action.starts_with_any(&["disable row level security"]) {
                 self.row_security_tables.remove(&name);
+            } else if action.starts_with_any(&["force row level security"]) {
+                self.definitions.forced_table_keys.insert(name.clone());
+            } else if action.starts_with_any(&["no force row level security"]) {
+                self.definitions.forced_table_keys.remove(&name);
             }
             let Some(index) = self.find_table(&name) else {
                 // `pg_dump` also alters sequences and views this way, and with `--clean`, tables that come later.
@@ -294,9 +308,18 @@ fn skip_object(mut cursor: Cursor<'_>) -> Result<()> {
     if !cursor.consume_any(SKIPPED_OBJECT_KINDS) {
         return Err(cursor.create_syntax_error("TABLE, TYPE, INDEX or another kind of permanent object"));
     }
-    // Without this check, a missing semicolon would hide the table that follows.
-    cursor.read_until(|cursor| cursor.starts_with_any(&["create table", "alter table"]));
-    cursor.expect_end("\";\"")
+    Ok(())
+}
+
+/// Returns `statement`, unless a missing semicolon hides a table or policy in it.
+fn check_semicolon(statement: Cursor<'_>) -> Result<Cursor<'_>> {
+    let mut cursor = statement;
+    if !cursor.starts_with_any(&["create table", "create unlogged", "alter table"]) {
+        cursor.read_token();
+        cursor.read_until(|cursor| cursor.starts_with_any(&["create table", "alter table", "create policy"]));
+        cursor.expect_end("\";\"")?;
+    }
+    Ok(statement)
 }
 
 /// Removes whitespace, comments and `psql` meta-commands, which extend from a backslash to the end of its line.
@@ -313,7 +336,8 @@ fn strip_meta_commands(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 
 /// Reads one statement and its semicolon. The `BEGIN ATOMIC` body of a function contains semicolons of its own.
 fn read_statement<'a>(cursor: &mut Cursor<'a>) -> Cursor<'a> {
-    let statement = cursor
+    let tokens = cursor.tokens;
+    let mut statement = cursor
         .read_until(|cursor| cursor.peek_token() == &Token::SemiColon || cursor.starts_with_any(&["begin atomic"]));
     if cursor.consume_keywords("begin atomic") {
         while !cursor.is_empty() && !cursor.consume_keywords("end") {
@@ -321,6 +345,7 @@ fn read_statement<'a>(cursor: &mut Cursor<'a>) -> Cursor<'a> {
             cursor.read_token();
         }
     }
+    statement.tokens = &tokens[..tokens.len() - cursor.tokens.len()];
     cursor.consume_token(&Token::SemiColon);
     statement
 }

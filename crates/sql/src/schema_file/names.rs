@@ -63,6 +63,14 @@ impl DeclaredNames {
         Ok(data_type.key)
     }
 
+    /// Reads the name of a new view or function.
+    pub fn read_new_name(&self, cursor: &mut Cursor<'_>) -> Result<ObjectName> {
+        let name = declare_object(&mut Vec::new(), &[], &self.search_path, cursor)?;
+        let mut schema_names = self.search_path.iter().map(String::as_str).chain([DEFAULT_SCHEMA_NAME]);
+        let is_visible = schema_names.any(|schema_name| schema_name == name.get_schema_name());
+        Ok(ObjectName { is_visible, schema: Some(name.get_schema_name().to_owned()), ..name })
+    }
+
     /// Returns the key of the table that `parts` refers to, or else `parts` as text.
     pub fn resolve_table(&self, parts: &[String]) -> String {
         self.names.find_table(parts).map_or_else(|| parts.join("."), |table| table.key.clone())

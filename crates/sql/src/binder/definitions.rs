@@ -1,0 +1,227 @@
+//! Inlines views and policies, and tracks the role as which a definition reads.
+//!
+//! A policy becomes a condition of the table's own block. An error is raised only for a row that passes every condition, so
+//! no expression of the query can report a value of a hidden row.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::{ObjectName, Policy, Restriction, ViewDefinition};
+use sqlparser::ast::{self, BinaryOperator, Expr};
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Location, TokenWithSpan};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Binder;
+use super::from::BoundFrom;
+use super::functions::Arguments;
+use super::refused_syntax::check_refused_syntax;
+use super::scope::{NamedRelation, Scope};
+use super::settings::check_syntax_settings;
+use crate::error::{Result, SqlError, bail};
+use crate::limits::INLINED_DEFINITION_COUNT_MAX;
+use crate::parser::{parse_tokens, run_with_syntax_stack};
+use crate::plan::{Scalar, Variable};
+use crate::tokens::tokenize_without_whitespace;
+
+/// The tokens of a definition have lines from here on, so that no map by location confuses them with those of the query.
+pub(crate) const DEFINITION_LINE_MIN: u64 = 1 << 32;
+
+/// What the text that is being bound may read, and how its names resolve.
+#[derive(Clone, Default)]
+pub(super) struct Context<'a> {
+    /// `current_user`. `None` if the application has no subscriber role.
+    pub current_role: Option<&'a str>,
+    /// The owner of the enclosing view, whose policies and privileges apply instead of those of `current_role`.
+    pub view_owner: Option<&'a str>,
+    /// That of the enclosing function, if it sets one.
+    pub search_path: Option<Vec<String>>,
+    pub arguments: Option<Arguments>,
+}
+
+#[derive(Default)]
+pub(super) struct Inlining<'a> {
+    pub context: Context<'a>,
+    /// The descriptions of the definitions that enclose the current construct, each with its reading role.
+    open_definitions: Vec<(String, Option<&'a str>)>,
+    definition_count: usize,
+    /// The JSON form of each definition that the result depends on.
+    pub used_definitions: BTreeSet<String>,
+    /// The columns that the reading role lacks the privilege for, each with its error.
+    pub denied_columns: Vec<(Variable, String)>,
+}
+
+impl Inlining<'_> {
+    pub fn is_in_definition(&self) -> bool {
+        !self.open_definitions.is_empty()
+    }
+}
+
+impl<'a> Context<'a> {
+    fn get_reading_role(&self) -> Option<&'a str> {
+        self.current_role.map(|role| self.view_owner.unwrap_or(role))
+    }
+
+    /// Returns the objects that `parts` can refer to, in the order of the search path.
+    pub fn list_named<'o, T>(&self, objects: &'o [T], get_name: fn(&T) -> &ObjectName, parts: &[String]) -> Vec<&'o T> {
+        let qualified_names = match (&self.search_path, parts) {
+            (Some(path), [name]) => Vec::from_iter(path.iter().map(|schema| vec![schema.clone(), name.clone()])),
+            _ => vec![parts.to_vec()],
+        };
+        let list_matches = |parts: Vec<String>| objects.iter().filter(move |object| get_name(object).is_named(&parts));
+        qualified_names.into_iter().flat_map(list_matches).collect()
+    }
+}
+
+/// Returns the tokens of the definition `text`.
+pub(super) fn tokenize_definition(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let line_offset = (xxh3_64(text.as_bytes()) >> 1 | DEFINITION_LINE_MIN) & !0xf_ffff;
+    let mut tokens = tokenize_without_whitespace(text)?;
+    for token in &mut tokens {
+        token.span.start.line += line_offset;
+        token.span.end.line += line_offset;
+    }
+    Ok(tokens)
+}
+
+impl<'a> Binder<'a> {
+    /// Runs `bind` in `context`. Its error names `description`, and has the current location.
+    pub(super) fn inline_definition<T>(
+        &mut self,
+        description: String,
+        context: Context<'a>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let (location, key) = (self.location, (description.clone(), context.get_reading_role()));
+        if self.inlining.open_definitions.contains(&key) {
+            bail!(location, "infinite recursion in {description}");
+        }
+        self.inlining.definition_count += 1;
+        if self.inlining.definition_count > INLINED_DEFINITION_COUNT_MAX {
+            bail!(
+                location,
+                "the query exceeds the limit of {INLINED_DEFINITION_COUNT_MAX} views, functions and policies"
+            );
+        }
+        self.inlining.open_definitions.push(key);
+        let outer_context = std::mem::replace(&mut self.inlining.context, context);
+        let result = self.bind_nested(location, bind);
+        self.inlining.context = outer_context;
+        self.inlining.open_definitions.pop();
+        result.map_err(|error| SqlError::new(location, format!("in {description}: {}", error.message)))
+    }
+
+    /// Passes the syntax tree of `tokens` to `bind`.
+    pub(super) fn parse_definition<S, T>(
+        &mut self,
+        tokens: &[TokenWithSpan],
+        parse: impl FnOnce(&mut Parser<'_>) -> Result<S, ParserError>,
+        bind: impl FnOnce(&mut Self, S) -> Result<T>,
+    ) -> Result<T> {
+        check_syntax_settings(tokens, &self.schema.settings)?;
+        check_refused_syntax(tokens)?;
+        run_with_syntax_stack(tokens, || bind(self, parse_tokens(tokens, parse)?))
+    }
+
+    pub(super) fn record_definition(&mut self, definition: impl serde::Serialize) {
+        self.inlining.used_definitions.insert(serde_json::to_string(&definition).expect("a definition has no map"));
+    }
+
+    /// Returns `parts` with the schema that the search path of the enclosing function selects, if it has one.
+    pub(super) fn qualify_relation(&self, parts: Vec<String>) -> Vec<String> {
+        let (Some(path), [name]) = (&self.inlining.context.search_path, &parts[..]) else { return parts };
+        let views = self.schema.definitions.views.iter().map(|view| &view.name);
+        let relations = views.chain(self.schema.names.iter().flat_map(|names| &names.tables));
+        let mut candidates = path.iter().map(|schema| vec![schema.clone(), name.clone()]);
+        let qualified = candidates.find(|parts| relations.clone().any(|relation| relation.is_named(parts)));
+        qualified.unwrap_or_else(|| vec!["pg_catalog".to_owned(), name.clone()])
+    }
+
+    pub(super) fn bind_view(&mut self, view: &'a ViewDefinition, relation_name: String) -> Result<BoundFrom> {
+        let ViewDefinition { name, column_names, query, owner } = view;
+        self.record_definition((column_names, query));
+        let current_role = self.inlining.context.current_role;
+        let context = Context { current_role, view_owner: owner.as_deref(), ..Context::default() };
+        let query = self.inline_definition(format!("view \"{}\"", name.key), context, |binder| {
+            let bind = |binder: &mut Self, query: Box<ast::Query>| binder.bind_query(&query, Scope::ROOT);
+            binder.parse_definition(&tokenize_definition(query)?, |parser| parser.parse_query(), bind)
+        })?;
+        let mut from = BoundFrom::from(query);
+        for (column, name) in from.namespace.columns.iter_mut().zip(column_names) {
+            column.name.clone_from(name);
+        }
+        let (columns, table_key) = (from.namespace.columns.clone(), Some(name.key.clone()));
+        from.namespace.relations.push(NamedRelation {
+            name: relation_name,
+            table_key,
+            columns,
+            source: Default::default(),
+        });
+        self.apply_restriction(name, &mut from)?;
+        Ok(from)
+    }
+
+    /// Applies the policies and privileges of the reading role to `from`, which has all rows of `relation`.
+    pub(super) fn apply_restriction(&mut self, relation: &ObjectName, from: &mut BoundFrom) -> Result<()> {
+        let role = self.inlining.context.get_reading_role();
+        let restriction = role.and_then(|role| self.schema.definitions.find_restriction(role, relation));
+        let Some(Restriction { role, readable_columns, policies, lacks_schema_usage, .. }) = restriction else {
+            return Ok(());
+        };
+        let is_looked_up = !self.inlining.is_in_definition() || self.inlining.context.arguments.is_some();
+        if readable_columns.as_ref().is_some_and(Vec::is_empty) || *lacks_schema_usage && is_looked_up {
+            bail!(self.location, "permission denied: role \"{role}\" may not read \"{}\"", relation.key);
+        }
+        if let Some(policies) = policies {
+            self.record_definition((
+                &relation.key,
+                Vec::from_iter(policies.iter().map(|it| (it.is_restrictive, &it.condition))),
+            ));
+            let context = Context { search_path: None, arguments: None, ..self.inlining.context.clone() };
+            let description = format!("the policies of table \"{}\"", relation.key);
+            self.inline_definition(description, context, |binder| binder.bind_policies(policies, relation, from))?;
+        }
+        let is_denied = |name: &String| readable_columns.as_ref().is_some_and(|names| !names.contains(name));
+        for column in from.namespace.columns.iter().filter(|column| is_denied(&column.name)) {
+            let message = format!(
+                "permission denied: role \"{role}\" may not read column \"{}\" of \"{}\"",
+                column.name, relation.key
+            );
+            self.inlining.denied_columns.push((column.variable, message));
+        }
+        Ok(())
+    }
+
+    /// A row must pass one permissive policy and all restrictive ones.
+    fn bind_policies(&mut self, policies: &[Policy], table: &ObjectName, from: &mut BoundFrom) -> Result<()> {
+        if policies.iter().all(|policy| policy.is_restrictive) {
+            from.block.add_predicate(Scalar::new_boolean(false));
+            return Ok(());
+        }
+        let mut namespace = from.namespace.clone();
+        namespace.relations[0].name.clone_from(&table.name);
+        let scope = Scope::ROOT.nest_namespace(&namespace);
+        let token_lists: Vec<_> =
+            policies.iter().map(|it| tokenize_definition(&it.condition)).collect::<Result<_>>()?;
+        run_with_syntax_stack(&token_lists.concat(), || {
+            let mut alternatives = Vec::new();
+            for (policy, tokens) in policies.iter().zip(&token_lists) {
+                let condition = self.parse_definition(tokens, |parser| parser.parse_expr(), |_, it| Ok(it))?;
+                match policy.is_restrictive {
+                    true => self.bind_condition(&condition, "policies", scope, &mut from.block)?,
+                    false => alternatives.push(condition),
+                }
+            }
+            let join =
+                |left, right| Expr::BinaryOp { left: Box::new(left), op: BinaryOperator::Or, right: Box::new(right) };
+            let condition = alternatives.into_iter().reduce(join).expect("a policy is permissive");
+            self.bind_condition(&condition, "policies", scope, &mut from.block)
+        })
+    }
+
+    pub(super) fn check_column_privilege(&self, column: Variable, location: Location) -> Result<()> {
+        match self.inlining.denied_columns.iter().find(|(variable, _)| *variable == column) {
+            Some((_, message)) => Err(SqlError::new(location, message)),
+            None => Ok(()),
+        }
+    }
+}

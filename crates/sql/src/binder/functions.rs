@@ -1,0 +1,365 @@
+//! Inlines the calls of user-defined SQL functions.
+
+use livejoin_data::{DataType, FunctionDefinition, coerce_implicitly, is_builtin_function, resolve_case, resolve_cast};
+use sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SelectItem, SetExpr, TableFactor,
+};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::definitions::{Context, tokenize_definition};
+use super::expression::ExpressionBinder;
+use super::from::BoundFrom;
+use super::scope::{NamedColumn, NamedRelation, Scope, get_name};
+use super::syntax::{read_name_parts, strip_parentheses};
+use super::{Binder, attach_location};
+use crate::error::{Result, bail};
+use crate::names::{parse_name, parse_search_path};
+use crate::plan::Scalar;
+use crate::relation::{Block, Item};
+use crate::tokens::Cursor;
+use crate::type_name::parse_type_name;
+
+/// The values of the parameters of the enclosing function.
+#[derive(Clone)]
+pub(super) struct Arguments {
+    function_name: String,
+    values: Vec<(String, Scalar)>,
+}
+
+pub(super) struct FunctionCall<'a> {
+    function: &'a FunctionDefinition,
+    arguments: Arguments,
+}
+
+impl Arguments {
+    /// `identifiers` are a parameter's name, optionally after that of its function.
+    pub fn find_named(&self, identifiers: &[&Ident]) -> Option<Scalar> {
+        let name = match identifiers {
+            [name] => get_name(name),
+            [function, name] if get_name(function) == self.function_name => get_name(name),
+            _ => return None,
+        };
+        self.values.iter().find(|(other, _)| *other == name).map(|(_, value)| value.clone())
+    }
+
+    /// `placeholder` has the form `$1`.
+    pub fn find_numbered(&self, placeholder: &str) -> Option<Scalar> {
+        let number: usize = placeholder.strip_prefix('$')?.parse().ok()?;
+        self.values.get(number.checked_sub(1)?).map(|(_, value)| value.clone())
+    }
+
+    fn build_null_test(&self) -> Scalar {
+        let tests = self.values.iter().map(|(_, value)| Scalar::new_is_null(value.clone()));
+        Scalar::new_or(tests.chain([Scalar::new_boolean(false)]).collect())
+    }
+}
+
+/// Returns the only expression of a query that has no other clause.
+pub(super) fn as_plain_expression(query: &ast::Query) -> Option<&Expr> {
+    let SetExpr::Select(select) = &*query.body else { return None };
+    let [item @ (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. })] = &select.projection[..]
+    else {
+        return None;
+    };
+    (select.from.is_empty() && query.to_string() == format!("SELECT {item}")).then_some(expr)
+}
+
+/// Returns the body of `function` as a query.
+fn tokenize_body(function: &FunctionDefinition) -> Result<Vec<TokenWithSpan>> {
+    let tokens = tokenize_definition(&function.body)?;
+    let mut cursor = Cursor::new(&tokens);
+    let is_atomic = cursor.consume_keywords("begin atomic");
+    let mut statement = cursor.read_until(|rest| rest.peek_token() == &Token::SemiColon);
+    while cursor.consume_token(&Token::SemiColon) || is_atomic && cursor.consume_keywords("end") {}
+    if !cursor.is_empty() || !statement.starts_with_any(&["select", "with", "values", "return"]) {
+        bail!(cursor.get_location(), "its body must be one SELECT statement or one RETURN");
+    }
+    let mut tokens = statement.tokens.to_vec();
+    if statement.consume_keywords("return") {
+        tokens[0].token = Token::make_keyword("SELECT");
+    }
+    Ok(tokens)
+}
+
+impl<'a> Binder<'a> {
+    /// Returns the overloads that `name` can refer to. `pg_catalog` precedes every search path.
+    fn list_functions(&self, name: &ast::ObjectName) -> Result<Vec<&'a FunctionDefinition>> {
+        let (parts, context) = (read_name_parts(name, self.location)?, &self.inlining.context);
+        let functions = context.list_named(&self.schema.definitions.functions, |it| &it.name, &parts);
+        match &parts[..] {
+            // PostgreSQL tests the overloads of a query for the source, but not those of a function's body.
+            [name] if is_builtin_function(name) && context.arguments.is_some() && !functions.is_empty() => {
+                bail!(self.location, "function {name} is both built-in and user-defined; qualify it with its schema")
+            }
+            [name] if is_builtin_function(name) => Ok(Vec::new()),
+            _ => Ok(functions),
+        }
+    }
+
+    /// A function's signature has no type modifiers.
+    fn resolve_signature_type(&self, type_name: &str) -> Result<DataType> {
+        let data_type = parse_type_name(type_name, self.user_types).map_err(|error| error.message);
+        Ok(data_type.map_err(attach_location(self.location))?.strip_modifiers())
+    }
+
+    /// Passes the body of `call` to `bind`, with its arguments in scope.
+    fn bind_function_body<T>(
+        &mut self,
+        call: &FunctionCall<'a>,
+        bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
+    ) -> Result<T> {
+        let function = call.function;
+        let (name, caller) = (&function.name.key, &self.inlining.context);
+        if let Some(problem) = &function.problem {
+            bail!(self.location, "function {name} is not supported: {problem}");
+        }
+        if let Some(role) = caller.current_role.filter(|role| function.denied_roles.iter().any(|it| it == role)) {
+            bail!(self.location, "permission denied: role \"{role}\" may not execute function {name}");
+        }
+        let context = Context {
+            current_role: caller.current_role.map(|role| function.owner.as_deref().unwrap_or(role)),
+            view_owner: None,
+            search_path: function.search_path.as_deref().map(parse_search_path).or(caller.search_path.clone()),
+            arguments: Some(call.arguments.clone()),
+        };
+        self.record_definition(FunctionDefinition { denied_roles: Vec::new(), owner: None, ..function.clone() });
+        let type_names = Vec::from_iter(function.parameters.iter().map(|parameter| parameter.type_name.as_str()));
+        self.inline_definition(format!("function {name}({})", type_names.join(", ")), context, |binder| {
+            let bind = |binder: &mut Self, query: Box<ast::Query>| bind(binder, &query);
+            binder.parse_definition(&tokenize_body(function)?, |parser| parser.parse_query(), bind)
+        })
+    }
+
+    /// Returns `None` unless `factor` calls a user-defined function.
+    pub(super) fn bind_function_factor<'f>(
+        &mut self,
+        factor: &'f TableFactor,
+        lateral_scope: Scope<'_>,
+    ) -> Result<Option<(BoundFrom, &'f Option<ast::TableAlias>)>> {
+        let (name, arguments, alias) = match factor {
+            TableFactor::Table { name, args: Some(list), alias, with_ordinality: false, sample: None, .. } => {
+                (name, &list.args, alias)
+            }
+            TableFactor::Function { name, args, alias, with_ordinality: false, .. } => (name, args, alias),
+            _ => return Ok(None),
+        };
+        let functions = self.list_functions(name)?;
+        let Some(function) = functions.first() else { return Ok(None) };
+        let relation_name = alias.as_ref().map_or_else(|| function.name.name.clone(), |alias| get_name(&alias.name));
+        let mut binder = ExpressionBinder::new(self, lateral_scope, "functions in FROM");
+        let call = binder.resolve_call(&functions, arguments)?;
+        let block = Block { items: binder.items, predicates: Vec::new() };
+        Ok(Some((self.bind_function_rows(&call, block, relation_name)?, alias)))
+    }
+
+    /// Rewrites `SELECT function(...)` as `SELECT * FROM function(...)`, if the function returns a set.
+    pub(super) fn rewrite_set_selection(&self, query: &ast::Query) -> Result<Option<ast::Query>> {
+        let Some(Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })) =
+            as_plain_expression(query)
+        else {
+            return Ok(None);
+        };
+        let functions = self.list_functions(name)?;
+        if functions.is_empty() || !functions.iter().all(|it| it.returns_set && it.columns.len() <= 1) {
+            return Ok(None);
+        }
+        let mut query = query.clone();
+        let SetExpr::Select(select) = &mut *query.body else { unreachable!("a plain expression has a SELECT") };
+        let alias = match select.projection.remove(0) {
+            SelectItem::ExprWithAlias { alias, .. } => Some(alias),
+            _ => None,
+        };
+        let alias = alias.map(|name| ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        let (name, args) = (name.clone(), list.args.clone());
+        let relation = TableFactor::Function { lateral: false, name, args, with_ordinality: false, alias };
+        select.from.push(ast::TableWithJoins { relation, joins: Vec::new() });
+        select.projection.push(SelectItem::Wildcard(Default::default()));
+        Ok(Some(query))
+    }
+
+    /// `block` has the subqueries of the arguments of `call`.
+    fn bind_function_rows(
+        &mut self,
+        call: &FunctionCall<'a>,
+        mut block: Block,
+        relation_name: String,
+    ) -> Result<BoundFrom> {
+        let (function, location) = (call.function, self.location);
+        if !function.returns_set {
+            bail!(location, "function {} returns no set; call it in the select list", function.name.key);
+        }
+        let declared_columns = self.list_result_columns(function, &relation_name)?;
+        let mut from =
+            BoundFrom::from(self.bind_function_body(call, |binder, query| binder.bind_query(query, Scope::ROOT))?);
+        if from.namespace.columns.len() != declared_columns.len() {
+            let (name, count) = (&function.name.key, from.namespace.columns.len());
+            bail!(location, "function {name} selects {count} columns, but declares {}", declared_columns.len());
+        }
+        block.append(std::mem::take(&mut from.block));
+        if function.is_strict {
+            block.add_predicate(Scalar::new_not(call.arguments.build_null_test()));
+        }
+        for (column, (name, data_type)) in from.namespace.columns.iter_mut().zip(declared_columns) {
+            let value = convert_value(self.variables.build_reference(column.variable), &data_type, self)?;
+            *column = NamedColumn { variable: self.define_column(&mut block, &name, value), name };
+        }
+        let (columns, source) = (from.namespace.columns.clone(), Default::default());
+        from.namespace.relations.push(NamedRelation { name: relation_name, table_key: None, columns, source });
+        Ok(BoundFrom { block, ..from })
+    }
+
+    fn list_result_columns(
+        &self,
+        function: &FunctionDefinition,
+        default_name: &str,
+    ) -> Result<Vec<(String, DataType)>> {
+        if !function.columns.is_empty() {
+            let columns = function.columns.iter();
+            return columns.map(|it| Ok((it.name.clone(), self.resolve_signature_type(&it.type_name)?))).collect();
+        }
+        let table_key = parse_name(&function.return_type).and_then(|it| crate::names::find_table_key(self.schema, &it));
+        Ok(match table_key.and_then(|key| self.schema.find_table(&key)) {
+            Some(table) => table.list_columns().map(|(_, it)| (it.name.clone(), it.data_type.clone())).collect(),
+            None => vec![(default_name.to_owned(), self.resolve_signature_type(&function.return_type)?)],
+        })
+    }
+}
+
+/// Converts a result to its declared type. A value that has that type with a modifier stays as it is.
+fn convert_value(value: Scalar, data_type: &DataType, binder: &Binder<'_>) -> Result<Scalar> {
+    if value.data_type.strip_modifiers() == data_type.strip_modifiers() {
+        return Ok(value);
+    }
+    resolve_cast(value, data_type).map_err(attach_location(binder.location))
+}
+
+impl<'a> ExpressionBinder<'_, 'a> {
+    /// Binds `arguments`, and selects the overload among `functions` that accepts them.
+    pub(super) fn resolve_call(
+        &mut self,
+        functions: &[&'a FunctionDefinition],
+        arguments: &[FunctionArg],
+    ) -> Result<FunctionCall<'a>> {
+        let (location, name) = (self.binder.location, &functions[0].name);
+        let mut values = Vec::new();
+        for argument in arguments {
+            let (label, expression) = match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => (None, expression),
+                FunctionArg::Named { name, arg: FunctionArgExpr::Expr(expression), .. }
+                | FunctionArg::ExprNamed {
+                    name: Expr::Identifier(name), arg: FunctionArgExpr::Expr(expression), ..
+                } => (Some(get_name(name)), expression),
+                _ => bail!(location, "* is not supported in a call of function {}", name.key),
+            };
+            values.push((label, self.bind_expression(expression)?));
+        }
+        let mut candidates =
+            Vec::from_iter(functions.iter().filter_map(|it| Some((*it, assign_arguments(it, &values)?))));
+        if candidates.len() > 1 {
+            let has_exact_types = |function: &FunctionDefinition, assigned: &[Option<Scalar>]| {
+                function.parameters.iter().zip(assigned).all(|(parameter, value)| {
+                    let data_type = self.binder.resolve_signature_type(&parameter.type_name).ok();
+                    value.as_ref().is_none_or(|value| Some(value.data_type.strip_modifiers()) == data_type)
+                })
+            };
+            candidates.retain(|(function, assigned)| has_exact_types(function, assigned));
+        }
+        let Ok([(function, assigned)]) = <[_; 1]>::try_from(candidates) else {
+            let types = Vec::from_iter(values.iter().map(|(_, value)| value.data_type.to_string())).join(", ");
+            bail!(location, "function {}({types}) does not exist or is not unique; cast its arguments", name.key);
+        };
+        let mut arguments = Arguments { function_name: name.name.clone(), values: Vec::new() };
+        for (parameter, value) in function.parameters.iter().zip(assigned).filter(|_| function.problem.is_none()) {
+            let value = match value {
+                Some(value) => value,
+                None => self.bind_default(parameter.default.as_deref().expect("assign_arguments has checked it"))?,
+            };
+            let data_type = self.binder.resolve_signature_type(&parameter.type_name)?;
+            let value = self.check_resolved(coerce_implicitly(value, &data_type))?;
+            arguments.values.push((parameter.name.clone(), value));
+        }
+        Ok(FunctionCall { function, arguments })
+    }
+
+    fn bind_default(&mut self, text: &str) -> Result<Scalar> {
+        let context = Context { current_role: self.binder.inlining.context.current_role, ..Context::default() };
+        let mut block = Block::default();
+        let value = self.binder.inline_definition(format!("the default {text}"), context, |binder| {
+            let bind = |binder: &mut Binder<'a>, it: Expr| binder.bind_value(&it, "DEFAULT", Scope::ROOT, &mut block);
+            binder.parse_definition(&tokenize_definition(text)?, |parser| parser.parse_expr(), bind)
+        })?;
+        self.items.append(&mut block.items);
+        Ok(value)
+    }
+
+    /// Returns `None` unless `call` names a user-defined function.
+    pub(super) fn resolve_user_function(&mut self, call: &ast::Function) -> Result<Option<FunctionCall<'a>>> {
+        let functions = self.binder.list_functions(&call.name)?;
+        let (FunctionArguments::List(list), false) = (&call.args, functions.is_empty()) else { return Ok(None) };
+        let has_modifier = call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty();
+        if has_modifier || list.duplicate_treatment.is_some() || !list.clauses.is_empty() {
+            bail!(self.binder.location, "user-defined aggregates and window functions are not supported");
+        }
+        self.resolve_call(&functions, &list.args).map(Some)
+    }
+
+    /// The value is that of the first row, or NULL.
+    pub(super) fn bind_function_value(&mut self, call: &FunctionCall<'a>) -> Result<Scalar> {
+        let (function, mut block) = (call.function, Block::default());
+        if function.problem.is_none() && (function.returns_set || function.columns.len() > 1) {
+            bail!(self.binder.location, "function {} returns rows; call it in FROM", function.name.key);
+        }
+        let value = self.binder.bind_function_body(call, |binder, query| {
+            let value = match as_plain_expression(query) {
+                Some(expression) => binder.bind_value(expression, "function bodies", Scope::ROOT, &mut block)?,
+                None => {
+                    let query = binder.bind_query(query, Scope::ROOT)?;
+                    let mut binder = ExpressionBinder::new(binder, Scope::ROOT, "function bodies");
+                    let column = binder.get_only_column(&query)?;
+                    let input = query.block.take_first_row(query.order.unwrap_or_default());
+                    binder.add_subquery(Item::MaxOneRow(input).into());
+                    block.items = binder.items;
+                    binder.binder.variables.build_reference(column)
+                }
+            };
+            convert_value(value, &binder.resolve_signature_type(&function.return_type)?, binder)
+        })?;
+        self.items.append(&mut block.items);
+        if !function.is_strict || function.parameters.is_empty() {
+            return Ok(value);
+        }
+        self.check_resolved(resolve_case(vec![(Scalar::new_not(call.arguments.build_null_test()), value)], None))
+    }
+
+    /// Binds a conjunct that calls a function. Its body's conjuncts become those of `block`, so that `EXISTS` can drive a join.
+    pub(super) fn bind_function_condition(&mut self, conjunct: &Expr, block: &mut Block) -> Result<bool> {
+        let Expr::Function(syntax) = conjunct else { return Ok(false) };
+        self.binder.location = self.get_location(conjunct);
+        let Some(call) = &self.resolve_user_function(syntax)? else { return Ok(false) };
+        let function = call.function;
+        let is_bound = !function.returns_set
+            && self.binder.bind_function_body(call, |binder, query| {
+                let expression = as_plain_expression(query).map(strip_parentheses);
+                let Some(expression @ (Expr::Exists { .. } | Expr::In { .. })) = expression else { return Ok(false) };
+                block.items.append(&mut self.items);
+                if function.is_strict {
+                    block.add_predicate(Scalar::new_not(call.arguments.build_null_test()));
+                }
+                binder.bind_condition(expression, "function bodies", Scope::ROOT, block).map(|()| true)
+            })?;
+        // The caller binds the arguments again.
+        self.items.clear();
+        Ok(is_bound)
+    }
+}
+
+/// Returns the value of each parameter of `function`, or `None` for its default. Fails if `values` do not fit.
+fn assign_arguments(function: &FunctionDefinition, values: &[(Option<String>, Scalar)]) -> Option<Vec<Option<Scalar>>> {
+    let mut assigned = vec![None; function.parameters.len()];
+    for (index, (label, value)) in values.iter().enumerate() {
+        let index = label.as_ref().map_or(Some(index), |it| function.parameters.iter().position(|p| p.name == *it))?;
+        assigned.get_mut(index)?.replace(value.clone()).is_none().then_some(())?;
+    }
+    let mut pairs = function.parameters.iter().zip(&assigned);
+    pairs.all(|(parameter, value)| value.is_some() || parameter.default.is_some()).then_some(assigned)
+}
