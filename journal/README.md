@@ -14,6 +14,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Errors as values](errors-as-values.md)
 - [Set functions, full joins and regular expressions](ordinary-sql.md)
 - [Policies, views and SQL functions are inlined by the binder](inlined-definitions.md)
+- [A shape is a part of the parameter row](declared-filters.md)
 - [Ordered indexes and pages](ordered-reads.md)
 - [Limits and aggregates beyond the first table](limit-pushdown.md)
 - [Window functions and recursive queries](windows-and-recursion.md)

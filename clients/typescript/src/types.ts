@@ -20,6 +20,24 @@ export type Json = null | boolean | JsonNumber | string | readonly Json[] | { re
 /** A `json` or `jsonb` parameter. A `bigint` in it is sent as a JSON number. */
 export type JsonParam = Json | bigint | readonly JsonParam[] | { readonly [key: string]: JsonParam };
 
+/** The tests of a declared filter field. A row must pass all that are present. */
+export interface Tests<Value> {
+  readonly eq?: Value;
+  readonly ne?: Value;
+  readonly lt?: Value;
+  readonly lte?: Value;
+  readonly gt?: Value;
+  readonly gte?: Value;
+  readonly in?: readonly Value[];
+  readonly is_null?: boolean;
+}
+
+export interface TextTests extends Tests<string> {
+  readonly ilike?: string;
+}
+
+export type Direction = "asc" | "desc";
+
 export type UntypedRow = Readonly<Record<string, Json>>;
 
 /** The name of a query. `livejoin codegen` adds the types of its parameters and rows; any string works without them. */

@@ -24,6 +24,8 @@ pub enum ViewError {
          as a row; add a more selective condition"
     )]
     TooManyIntermediateRows { limit: usize },
+    #[error("the filter and order cannot be planned: {cause}")]
+    UnsupportedShape { cause: Box<str> },
 }
 
 impl ViewError {
@@ -31,6 +33,7 @@ impl ViewError {
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Evaluation(_) | Self::RecursionTooDeep { .. } => "query_failed",
+            Self::UnsupportedShape { .. } => "invalid_params",
             Self::TooManyResultRows { .. } | Self::ResultTooLarge { .. } | Self::TooManyIntermediateRows { .. } => {
                 "result_too_large"
             }

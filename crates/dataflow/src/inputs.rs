@@ -48,8 +48,11 @@ pub(crate) struct Inputs {
 /// Returns the columns and indexes that `programs` need of each input.
 pub(crate) fn merge_layouts<'a>(programs: impl Iterator<Item = &'a Program>) -> FxHashMap<InputKind, Arc<Layout>> {
     let mut layouts = FxHashMap::<InputKind, Layout>::default();
-    for input in programs.flat_map(|program| &program.inputs) {
-        layouts.entry(input.kind).or_default().merge(&input.layout);
+    for program in programs {
+        program.inputs.iter().for_each(|input| layouts.entry(input.kind).or_default().merge(&input.layout));
+        for (kind, layout) in program.shapes.iter().flat_map(|shapes| &shapes.layouts) {
+            layouts.entry(*kind).or_default().merge(layout);
+        }
     }
     layouts.into_iter().map(|(kind, layout)| (kind, Arc::new(layout))).collect()
 }

@@ -2,17 +2,19 @@
 //!
 //! The tasks of an instance are serial, so an expensive view delays all others in it. Yet views that share an instance
 //! share their subqueries, and a record wakes it only once. So every view starts in the plan's *shared* lane, and a
-//! tenant gets a lane of its own once its metered work has kept that instance busy.
+//! tenant gets a lane of its own once its metered work has kept that instance busy. Each shape of a query has its own lanes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::rc::Rc;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::collections::Slot;
 use crate::instance::{Instance, TenantWork};
+use crate::program::Program;
 use crate::{Lane, PlanId, Tenant};
 
 /// Bounds the instances that a record wakes, and the copies of a shared subquery. Further tenants share these lanes.
@@ -72,13 +74,22 @@ impl Lanes {
         self.expelled_tenants.push_back((plan, tenant));
     }
 
-    pub fn choose_lane(&mut self, plan: PlanId, tenant: &Tenant, instances: &Slab<Instance>) -> LaneChoice {
-        let slots: SmallVec<[Slot; 2]> = self.get_instances(plan).into();
+    pub fn choose_lane(
+        &mut self,
+        plan: PlanId,
+        program: &Rc<Program>,
+        tenant: &Tenant,
+        instances: &Slab<Instance>,
+    ) -> LaneChoice {
+        let all_slots = self.instances_by_plan.get(&plan).map_or(&[][..], |slots| slots);
+        let has_program = |slot: &Slot| Rc::ptr_eq(&instances[*slot as usize].circuit.program, program);
+        let slots: SmallVec<[Slot; 2]> = all_slots.iter().copied().filter(has_program).collect();
         let get_owner = |slot: Slot| instances[slot as usize].usage.owner.as_ref();
         let find_lane = |owner: Option<&Tenant>| slots.iter().copied().find(|&slot| get_owner(slot) == owner);
         let create_lane = |owner: Option<Tenant>| {
-            let is_free = |lane: &Lane| slots.iter().all(|&slot| instances[slot as usize].lane != *lane);
-            LaneChoice::New { lane: (0..Lane::MAX).find(is_free).expect("a plan has few lanes"), owner }
+            let used_lanes = FxHashSet::from_iter(all_slots.iter().map(|&slot| instances[slot as usize].lane));
+            let lane = (0..Lane::MAX).find(|lane| !used_lanes.contains(lane));
+            LaneChoice::New { lane: lane.expect("a plan has fewer lanes than views"), owner }
         };
         let expelled_index = self.expelled_tenants.iter().position(|it| it.0 == plan && it.1 == *tenant);
         if let Some(slot) = find_lane(Some(tenant)) {

@@ -13,7 +13,7 @@ pub struct PlanId {
 }
 
 /// Distinguishes the instances of one plan, each of which has its own frontier. A hydrated view never changes its lane.
-pub type Lane = u8;
+pub type Lane = u32;
 
 /// Identifies a view until it ends. Ids are dense, and are reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

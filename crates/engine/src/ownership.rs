@@ -18,7 +18,7 @@ impl Ownership {
     pub fn new(application: &Application, partitions: &[PartitionId]) -> Self {
         let mut ownership = Self { partitions: partitions.iter().copied().collect(), ..Self::default() };
         for query in application.list_queries() {
-            let has_one_view = query.parameters.is_empty() && query.partition_value.is_none();
+            let has_one_view = query.plan.parameters.is_empty() && query.partition_value.is_none();
             let has_views = match has_one_view {
                 true => ownership.partitions.contains(&query.get_partition(&[])),
                 false => !partitions.is_empty(),

@@ -124,7 +124,7 @@ fn format_wait_message(table: &Table) -> Option<String> {
 }
 
 fn find_table_wait(query: &Query, schema: &Schema) -> Option<Staleness> {
-    let mut scans = std::iter::once(query).chain(query.guard.as_deref()).flat_map(|query| query.plan.list_scans());
+    let mut scans = std::iter::once(query).chain(query.guard.as_deref()).flat_map(|query| query.list_scans());
     let message = scans.find_map(|scan| format_wait_message(schema.get_table(scan.table)?))?;
     Some(Staleness { cause: StaleCause::Table, message })
 }

@@ -9,7 +9,7 @@ use livejoin_sql::{Application, Node, Operator};
 pub(crate) fn list_key_columns(application: &Application, table: &Table) -> BTreeSet<usize> {
     let mut columns = BTreeSet::from_iter(table.partition_column);
     for query in application.list_queries() {
-        add_key_columns(&mut columns, &query.plan.root, table.id);
+        query.list_plans().for_each(|plan| add_key_columns(&mut columns, &plan.root, table.id));
     }
     columns
 }

@@ -31,7 +31,7 @@ pub struct ViewId(pub u64);
 
 /// The views of one query and partition advance independently if their lanes differ. A view keeps its lane while it is
 /// open on a link.
-pub type Lane = u8;
+pub type Lane = u32;
 
 /// Identifies the result that a client holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

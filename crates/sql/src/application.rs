@@ -198,7 +198,7 @@ impl Application {
             queries_by_fingerprint: queries.iter().map(|query| (query.fingerprint, query.clone())).collect(),
             mutation_query: OnceLock::new(),
             guard_names,
-            reads_clock: queries.iter().any(|query| query.plan.reads_clock()),
+            reads_clock: queries.iter().any(|query| query.reads_clock()),
             queries,
             refused_queries,
             warnings: Vec::new(),
@@ -360,7 +360,11 @@ fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Partitioni
 }
 
 /// Returns one result per text. A query whose guard does not compile has the guard's error.
-fn compile_query_texts(schema: &Schema, texts: &[QueryText], guard_names: &BTreeSet<String>) -> Vec<Result<Query>> {
+fn compile_query_texts(
+    schema: &Arc<Schema>,
+    texts: &[QueryText],
+    guard_names: &BTreeSet<String>,
+) -> Vec<Result<Query>> {
     let user_types = collect_enum_types(schema);
     let compile_text = |text: &QueryText| {
         if let Some(cause) = schema.query_refusals.get(&text.name) {
@@ -369,6 +373,13 @@ fn compile_query_texts(schema: &Schema, texts: &[QueryText], guard_names: &BTree
         let query = Query::compile(schema, &user_types, text)?;
         // The guard itself is refused too, since its select list was not chosen for clients to read.
         if guard_names.contains(&text.name) && text.guard.is_none() {
+            if query.shapes.is_some() {
+                bail!(
+                    text.location,
+                    "query \"{}\" cannot be a guard, because it declares filters or orders",
+                    text.name
+                );
+            }
             check_guard_form(&query, text.location)?;
         }
         Ok(query)
@@ -386,7 +397,7 @@ fn compile_query_texts(schema: &Schema, texts: &[QueryText], guard_names: &BTree
         }
         let guard = queries[index].clone()?;
         let statement = bind_statement(schema, &user_types, &text.tokens)?;
-        apply_guard(query, &statement.block, guard, &text.declared_guard_parameters, *location)
+        apply_guard(query, &statement, guard, &text.declared_guard_parameters, *location)
     };
     texts.iter().zip(&queries).map(attach_guard).collect()
 }

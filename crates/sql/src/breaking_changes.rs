@@ -7,6 +7,7 @@ use std::fmt;
 
 use livejoin_data::DataType;
 
+use crate::FilterField;
 use crate::application::Application;
 use crate::query::{Parameter, Query};
 
@@ -110,7 +111,24 @@ fn describe_changes(previous: &Query, next: &Query) -> Vec<String> {
             });
         }
     }
+    descriptions.extend(describe_field_changes(previous, next));
     descriptions
+}
+
+fn describe_field_changes(previous: &Query, next: &Query) -> Vec<String> {
+    let Some(shapes) = &previous.shapes else { return Vec::new() };
+    let is_filter_kept = |field: &&FilterField| {
+        next.shapes.iter().flat_map(|it| &it.filter_fields).any(|it| {
+            (&it.name, it.is_predicate) == (&field.name, field.is_predicate)
+                && accepts_all_values(&it.data_type, &field.data_type)
+        })
+    };
+    let is_order_kept = |name: &&str| next.shapes.iter().flat_map(|it| it.list_order_fields()).any(|it| it == *name);
+    let filters = shapes.filter_fields.iter().filter(|field| !is_filter_kept(field));
+    let filters =
+        filters.map(|field| format!("no longer has the filter \"{}\" of type {}", field.name, field.data_type));
+    let orders = shapes.list_order_fields().filter(|name| !is_order_kept(name));
+    filters.chain(orders.map(|name| format!("no longer has the order \"{name}\""))).collect()
 }
 
 /// Returns whether `next` accepts every JSON value that `previous` accepts. A string type accepts no JSON number.

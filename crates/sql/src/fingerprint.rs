@@ -30,8 +30,10 @@ impl FieldHasher {
 /// Returns the names and types of the parameters, and those of the result columns.
 fn list_signature(statement: &BoundStatement, map_type: impl Fn(&DataType) -> DataType) -> [Vec<(&str, DataType)>; 2] {
     let BoundStatement { variables, columns, .. } = statement;
-    let parameter_count = variables.parameter_count - statement.token_projections.len();
-    let parameters = variables.infos[..parameter_count].iter().map(|it| (&*it.name, map_type(&it.data_type)));
+    let parameters = variables.infos[..variables.parameter_count]
+        .iter()
+        .filter(|it| !statement.token_projections.contains_key(&it.name[1..]))
+        .map(|it| (&*it.name, map_type(&it.data_type)));
     let columns = columns.iter().map(|(name, variable)| (&**name, map_type(&variables.get_info(*variable).data_type)));
     [parameters.collect(), columns.collect()]
 }

@@ -36,3 +36,8 @@ pub(crate) fn create_nesting_error(location: Location) -> SqlError {
 
 /// The uses of views, functions and policies in one query, including those within them.
 pub(crate) const INLINED_DEFINITION_COUNT_MAX: usize = 1_000;
+
+/// The objects and tests of a client's filter. A test can have a subquery, which counts toward `RELATION_COUNT_MAX`.
+pub(crate) const FILTER_NODE_COUNT_MAX: usize = 100;
+
+pub(crate) const FILTER_DEPTH_MAX: usize = 8;

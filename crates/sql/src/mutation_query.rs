@@ -21,5 +21,6 @@ pub(crate) fn compile_mutation_query(schema: &Schema) -> Query {
         ..Schema::default()
     };
     let texts = split_queries(&format!("-- name: {MUTATION_QUERY_NAME}\n{STATEMENT}")).expect("the text is constant");
-    Query::compile(&schema, &collect_enum_types(&schema), &texts[0]).expect("the statement is constant")
+    let user_types = collect_enum_types(&schema);
+    Query::compile(&schema.into(), &user_types, &texts[0]).expect("the statement is constant")
 }

@@ -37,6 +37,9 @@ impl Node {
             }
             _ => return Vec::new(),
         };
+        if !plan.is_order_indexed && plan.order.iter().flatten().any(|key| order.contains(key)) {
+            return Vec::new();
+        }
         // A value of the binding is the same in all rows.
         let keys = order.iter().filter(|key| input.columns.contains(&key.column));
         let order = keys.map(|key| (plan.build_reference(key.column), *key)).collect();

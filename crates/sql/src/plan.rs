@@ -49,6 +49,8 @@ pub struct Plan {
     pub output: Vec<Variable>,
     /// `Some` for a query with `ORDER BY`: the order of the result, over `root.columns`.
     pub order: Option<Vec<SortKey>>,
+    /// Whether a page may read an index in `order`. Otherwise it sorts all its rows.
+    pub is_order_indexed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

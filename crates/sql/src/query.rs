@@ -17,11 +17,12 @@ use crate::error::{Result, SqlError, abbreviate_text, format_suggestion};
 use crate::fingerprint::{combine_fingerprints, compute_fingerprint, compute_signature_hash};
 use crate::guard::check_optional_claim;
 use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
-use crate::optimizer::build_plan;
+use crate::optimizer::{PartitionChoice, build_plan};
 use crate::plan::{Plan, Scalar, Variable};
 use crate::query_file::QueryText;
 use crate::routing::assign_routings;
 use crate::scalar::ScalarExt;
+use crate::shapes::Shapes;
 use crate::tokens::fold_identifier;
 use crate::type_name::UserTypes;
 
@@ -56,7 +57,10 @@ pub struct Query {
     pub guard: Option<Arc<Query>>,
     /// The indexes of the guard's array parameters for each element of which it must return a row too.
     pub(crate) guard_array_indexes: Vec<usize>,
+    /// With `shapes`, that of the empty shape.
     pub plan: Plan,
+    /// Present if the query declares filters or orders.
+    pub shapes: Option<Arc<Shapes>>,
     /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
     /// See `BoundStatement::unqualified_table_locations`.
@@ -95,6 +99,8 @@ pub enum ParameterError {
     Reserved { name: String },
     #[error("parameter \"{name}\": {cause}")]
     InvalidValue { name: String, cause: EvaluationError },
+    #[error("parameter \"{name}\": {cause}")]
+    InvalidShape { name: &'static str, cause: String },
     #[error(
         "with parameter \"{name}\", the parsed parameters take {byte_count} bytes and exceed the limit of \
          {PARAMETER_BYTES_MAX} bytes; a number such as 1e300 counts with all its digits"
@@ -108,33 +114,28 @@ pub enum ParameterError {
 }
 
 impl Query {
-    pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
+    pub(crate) fn compile(schema: &Arc<Schema>, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         Self::compile_statement(schema, user_types, text).map_err(|error| match error.location.line {
             DEFINITION_LINE_MIN.. => SqlError { location: text.location, ..error },
             _ => error,
         })
     }
 
-    fn compile_statement(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
+    fn compile_statement(schema: &Arc<Schema>, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
         text.error.clone().map_or(Ok(()), Err)?;
         let statement = bind_statement(schema, user_types, &text.tokens)?;
         text.defaults.iter().try_for_each(|declaration| check_optional_claim(&statement, declaration))?;
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
-        let BoundStatement {
-            variables,
-            block,
-            columns,
-            order,
-            clock,
-            unqualified_table_locations,
-            token_projections,
-            ..
-        } = statement;
-        let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
-        let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
-        clock.check_plan(&plan)?;
-        assign_routings(&mut plan.root, schema);
+        let token_projections = statement.token_projections.clone();
+        let unqualified_table_locations = statement.unqualified_table_locations.clone();
+        let names = Vec::from_iter(statement.columns.iter().map(|(name, _)| name.clone()));
+        let (shapes, statement) = match &text.template {
+            Some(template) => Shapes::new(schema, user_types, template, &statement).map(|it| (Some(it.0), it.1))?,
+            None => (None, statement),
+        };
+        let (plan, partition_value) = plan_statement(schema, statement, PartitionChoice::Best)?;
+        let parameter_count = plan.parameters.len() - usize::from(shapes.is_some());
         let build_parameter = |variable: &Variable| {
             let name = plan.variables[variable.get_index()].name.trim_start_matches(':').to_owned();
             // The prefix is matched in any case, so that `:JWT_sub` cannot become a client's parameter.
@@ -151,12 +152,13 @@ impl Query {
             fingerprint,
             signature_hash,
             plan_revision: 0,
-            parameters: plan.parameters.iter().map(build_parameter).collect(),
+            parameters: plan.parameters[..parameter_count].iter().map(build_parameter).collect(),
             columns: names.into_iter().zip(&plan.output).map(build_column).collect(),
             defaults: BTreeMap::new(),
             guard: None,
             guard_array_indexes: Vec::new(),
             plan,
+            shapes: shapes.map(Arc::new),
             partition_value,
             unqualified_table_locations,
             token_projections,
@@ -180,7 +182,7 @@ impl Query {
     pub fn has_same_plan(&self, previous: &Self) -> bool {
         self.plan_revision == previous.plan_revision
             && (self.cluster_version == previous.cluster_version
-                || self.plan == previous.plan && self.partition_value == previous.partition_value)
+                || self.list_plans().eq(previous.list_plans()) && self.partition_value == previous.partition_value)
     }
 
     fn compute_plan_revision(&self, schema: &Schema, text: &QueryText) -> u64 {
@@ -225,6 +227,8 @@ impl Query {
         let parameters = self.parameters.iter().chain(self.guard.iter().flat_map(|guard| &guard.parameters));
         let client_names =
             parameters.filter(|parameter| parameter.claim.is_none()).map(|parameter| parameter.name.as_str());
+        let shape_names = self.shapes.iter().flat_map(|shapes| shapes.list_parameter_names());
+        let client_names = client_names.chain(shape_names.map(|name| name as &str));
         match params.keys().find(|name| !client_names.clone().any(|client_name| client_name == *name)) {
             None => self.encode_parameters(params, claims),
             Some(name) if has_claim_prefix(name) => Err(ParameterError::Reserved { name: abbreviate_text(name) }),
@@ -241,7 +245,9 @@ impl Query {
         params: &JsonObject,
         claims: &JsonObject,
     ) -> Result<Vec<u8>, ParameterError> {
-        self.encode_values(self.parameters.iter(), params, claims)
+        let mut row = self.encode_values(self.parameters.iter(), params, claims)?;
+        self.shapes.iter().try_for_each(|shapes| shapes.append_shape(self, params, &mut row))?;
+        Ok(row)
     }
 
     pub(crate) fn encode_values<'a>(
@@ -250,7 +256,7 @@ impl Query {
         params: &JsonObject,
         claims: &JsonObject,
     ) -> Result<Vec<u8>, ParameterError> {
-        let (mut row, arena) = (Vec::new(), Bump::new());
+        let mut row = Vec::new();
         for Parameter { name, data_type, claim } in parameters {
             let projected = self.token_projections.get(name).map(|projection| projection.select_claims(claims));
             let json = match &projected {
@@ -261,16 +267,29 @@ impl Query {
                 Some(claim) => ParameterError::MissingClaim { query: self.name.clone(), claim: claim.clone() },
                 None => ParameterError::Missing { name: name.clone(), data_type: data_type.clone() },
             })?;
-            let datum = self
-                .settings
-                .parse_parameter(data_type, |data_type| parse_json(json, data_type, &arena), &arena)
-                .map_err(|cause| ParameterError::InvalidValue { name: name.clone(), cause })?;
-            append_datum(&mut row, datum);
-            if row.len() > PARAMETER_BYTES_MAX {
-                return Err(ParameterError::TooLarge { name: name.clone(), byte_count: row.len() });
-            }
+            self.append_value(&mut row, name, data_type, json)?;
         }
         Ok(row)
+    }
+
+    /// Appends the value `json` of the parameter `name` to `row`.
+    pub(crate) fn append_value(
+        &self,
+        row: &mut Vec<u8>,
+        name: &str,
+        data_type: &DataType,
+        json: &RawValue,
+    ) -> Result<(), ParameterError> {
+        let arena = Bump::new();
+        let datum = self
+            .settings
+            .parse_parameter(data_type, |data_type| parse_json(json, data_type, &arena), &arena)
+            .map_err(|cause| ParameterError::InvalidValue { name: name.to_owned(), cause })?;
+        append_datum(row, datum);
+        match row.len() > PARAMETER_BYTES_MAX {
+            true => Err(ParameterError::TooLarge { name: name.to_owned(), byte_count: row.len() }),
+            false => Ok(()),
+        }
     }
 
     /// Returns the partition that routes the view with the encoded `parameters`, and that its confined scans read.
@@ -290,13 +309,13 @@ impl Query {
 
     /// Returns whether a scan reads only the view's partition.
     pub fn has_confined_scan(&self) -> bool {
-        self.plan.list_scans().iter().any(|scan| scan.is_confined)
+        self.list_scans().any(|scan| scan.is_confined)
     }
 
     /// Returns the distinct inputs that a view of `partition` reads, ascending. The guard's are not included.
     pub fn get_inputs(&self, partition: PartitionId) -> Vec<InputId> {
-        let inputs = self.plan.list_scans().into_iter().map(|scan| scan.get_input(partition));
-        Vec::from_iter(inputs.chain(self.plan.reads_clock().then_some(CLOCK_INPUT)).collect::<BTreeSet<_>>())
+        let inputs = self.list_scans().map(|scan| scan.get_input(partition));
+        Vec::from_iter(inputs.chain(self.reads_clock().then_some(CLOCK_INPUT)).collect::<BTreeSet<_>>())
     }
 
     /// Returns the claim that the partition value depends on, if any.
@@ -308,11 +327,25 @@ impl Query {
     /// Returns the tables that the plan scans, each with the indexes of the columns that it reads or looks up.
     pub fn list_used_columns(&self) -> BTreeMap<TableId, BTreeSet<usize>> {
         let mut tables: BTreeMap<TableId, BTreeSet<usize>> = BTreeMap::new();
-        for scan in self.plan.list_scans() {
+        for scan in self.list_scans() {
             tables.entry(scan.get_source_table()).or_default().extend(scan.list_used_columns());
         }
         tables
     }
+}
+
+/// Returns the plan of `statement`, and its [`Query::partition_value`].
+pub(crate) fn plan_statement(
+    schema: &Schema,
+    statement: BoundStatement,
+    choice: PartitionChoice<'_>,
+) -> Result<(Plan, Option<Scalar>)> {
+    let BoundStatement { variables, block, columns, order, clock, .. } = statement;
+    let output = columns.into_iter().map(|(_, variable)| variable).collect();
+    let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock, choice);
+    clock.check_plan(&plan)?;
+    assign_routings(&mut plan.root, schema);
+    Ok((plan, partition_value))
 }
 
 pub(crate) fn has_claim_prefix(name: &str) -> bool {

@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 
-use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Whitespace};
 
 use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_comment, parse_annotation, split_key};
 use crate::defaults::DefaultDeclaration;
 use crate::error::{Result, SqlError, bail};
 use crate::query::has_claim_prefix;
 use crate::query_directory::{is_file_marker, locate_line};
+use crate::shapes::{Field, Template};
 use crate::source::QUERIES_FILE_NAME;
-use crate::tokens::{TokenNormalizer, tokenize_text};
+use crate::tokens::{TokenNormalizer, append_token, tokenize_text};
 
 /// After `-- allow:`, states that a query needs no claim and no guard, unless a query has this name.
 const PUBLIC_KEYWORD: &str = "public";
@@ -25,7 +26,11 @@ pub(crate) struct QueryText {
     /// Whether the query has `-- allow: public`.
     pub is_public: bool,
     pub defaults: Vec<DefaultDeclaration>,
-    /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
+    filter_fields: Vec<Field>,
+    order_fields: Vec<Field>,
+    pub template: Option<Template>,
+    /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token. With a `template`, they
+    /// have each of its fields.
     pub tokens: Vec<TokenWithSpan>,
     /// The text of each of `tokens`, with words folded and quoted.
     pub normalized_tokens: Vec<String>,
@@ -86,6 +91,7 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
         if query.tokens.is_empty() {
             query.error = Some(SqlError::new(query.location, format!("query \"{}\" has no statement", query.name)));
         }
+        query.apply_template();
     }
     Ok(queries)
 }
@@ -121,6 +127,13 @@ fn apply_annotation(
         query.add_default(comment, location);
         return Ok(true);
     }
+    if let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty())
+        && let Some((key, _)) = split_key(&normalized_comment).filter(|(key, _)| key == "filter" || key == "order")
+        && let Some(field) = Field::parse(comment, location)
+    {
+        if key == "filter" { &mut query.filter_fields } else { &mut query.order_fields }.push(field);
+        return Ok(true);
+    }
     let annotation = parse_annotation(&normalized_comment, location);
     // With full-width characters, `name` may also start a description. It names a query only if nothing else does.
     if split_key(&normalized_comment).is_some_and(|(key, _)| key == "name")
@@ -144,6 +157,9 @@ fn apply_annotation(
                 declared_guard_parameters,
                 is_public,
                 defaults: Vec::new(),
+                filter_fields: Vec::new(),
+                order_fields: Vec::new(),
+                template: None,
                 tokens,
                 normalized_tokens,
                 error,
@@ -210,6 +226,22 @@ fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment
 }
 
 impl QueryText {
+    fn apply_template(&mut self) {
+        match Template::new(
+            &self.tokens,
+            std::mem::take(&mut self.filter_fields),
+            std::mem::take(&mut self.order_fields),
+        ) {
+            Ok(None) => {}
+            Ok(Some(template)) => {
+                self.tokens = template.build_complete_tokens();
+                self.normalized_tokens.extend(template.list_normalized_tokens());
+                self.template = Some(template);
+            }
+            Err(error) => _ = self.error.get_or_insert(error),
+        }
+    }
+
     /// `comment` is not normalized, since that would change a string literal.
     fn add_default(&mut self, comment: &str, location: Location) {
         let (_, assignment) = comment.split_once([':', '\u{ff1a}']).expect("the comment has a key");
@@ -252,18 +284,10 @@ impl QueryText {
     }
 
     fn append_token(&mut self, token: TokenWithSpan) -> Result<()> {
-        match (self.tokens.last_mut(), &token.token) {
-            (Some(TokenWithSpan { token: Token::SemiColon, .. }), _) => {
-                bail!(token.span.start, "query \"{}\" has a second statement; add a line \"-- name: NAME\"", self.name)
-            }
-            (Some(previous), Token::Word(word))
-                if previous.token == Token::Colon && previous.span.end == token.span.start =>
-            {
-                let span = Span::new(previous.span.start, token.span.end);
-                *previous = TokenWithSpan::new(Token::Placeholder(format!(":{}", word.value)), span);
-            }
-            _ => self.tokens.push(token),
+        if self.tokens.last().is_some_and(|last| last.token == Token::SemiColon) {
+            bail!(token.span.start, "query \"{}\" has a second statement; add a line \"-- name: NAME\"", self.name)
         }
+        append_token(&mut self.tokens, token);
         Ok(())
     }
 }

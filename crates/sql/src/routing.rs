@@ -19,12 +19,12 @@ impl Application {
     /// Omits the fan-out routes of a table that every engine holds anyway.
     pub fn list_required_routings(&self) -> RequiredRoutings {
         let spread_queries =
-            self.list_queries().iter().filter(|it| !it.parameters.is_empty() || it.partition_value.is_some());
-        let replicated_scans = spread_queries.flat_map(|query| query.plan.list_scans()).filter(|it| it.is_replicated());
+            self.list_queries().iter().filter(|it| !it.plan.parameters.is_empty() || it.partition_value.is_some());
+        let replicated_scans = spread_queries.flat_map(|query| query.list_scans()).filter(|it| it.is_replicated());
         let replicated_tables: BTreeSet<_> = replicated_scans.map(|scan| scan.table).collect();
         let is_useful = |route: &&Route| !route.has_fan_out() || !replicated_tables.contains(&route.table);
         let mut routings = RequiredRoutings::new();
-        for scan in self.list_queries().iter().flat_map(|query| query.plan.list_scans()) {
+        for scan in self.list_queries().iter().flat_map(|query| query.list_scans()) {
             if let Some(route) = scan.route.as_ref().filter(is_useful) {
                 let table = self.get_schema().get_table(route.table).expect("the plan was built from this schema");
                 let columns = scan.list_used_columns().chain(table.primary_key.iter().copied());
@@ -37,7 +37,7 @@ impl Application {
     /// Returns the position from which the tables and the routings that the query with `fingerprint` reads are complete.
     pub fn get_complete_position(&self, fingerprint: u64) -> u64 {
         let schema = self.get_schema();
-        let scans = self.get_query_by_fingerprint(fingerprint).into_iter().flat_map(|query| query.plan.list_scans());
+        let scans = self.get_query_by_fingerprint(fingerprint).into_iter().flat_map(|query| query.list_scans());
         let routings = scans.filter_map(|scan| schema.get_routing(scan.table));
         routings.map(|routing| routing.complete_position).fold(schema.complete_position, u64::max)
     }

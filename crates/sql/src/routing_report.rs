@@ -65,7 +65,7 @@ impl Application {
     }
 
     fn format_query_names(&self, is_match: impl Fn(&Scan) -> bool) -> String {
-        let queries = self.list_queries().iter().filter(|query| query.plan.list_scans().into_iter().any(&is_match));
+        let queries = self.list_queries().iter().filter(|query| query.list_scans().any(&is_match));
         queries.map(|query| query.name.as_str()).collect::<Vec<_>>().join(", ")
     }
 }

@@ -28,7 +28,12 @@ pub fn list_unrestricted_queries(
         if table_names.is_empty() || text.is_public || query.guard.is_some() || application.is_guard(query) {
             return None;
         }
-        let statement = bind_statement(schema, &user_types, &text.tokens).expect("the query was compiled before");
+        // A client can omit every filter.
+        let statement = query
+            .shapes
+            .as_ref()
+            .map_or_else(|| bind_statement(schema, &user_types, &text.tokens), |it| it.bind_empty_shape());
+        let statement = statement.expect("the query was compiled before");
         let mut claims = query.plan.parameters.iter().copied().filter(|it| statement.variables.is_claim(*it)).collect();
         let table_ids = analyze_block(&statement.block, &mut claims).unrestricted_table_ids;
         let used_ids = query.list_used_columns().into_keys().filter(|id| table_ids.contains(id));

@@ -1,7 +1,7 @@
 //! Tokenization, and a cursor for the statements of which only a part matters.
 
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 
 use crate::error::{Result, SqlError};
 
@@ -50,6 +50,19 @@ pub(crate) fn tokenize_without_whitespace(text: &str) -> Result<Vec<TokenWithSpa
     let mut tokens = tokenize_text(text)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     Ok(tokens)
+}
+
+/// Appends `token`, and merges `:name` into one placeholder.
+pub(crate) fn append_token(tokens: &mut Vec<TokenWithSpan>, token: TokenWithSpan) {
+    match (tokens.last_mut(), &token.token) {
+        (Some(previous), Token::Word(word))
+            if previous.token == Token::Colon && previous.span.end == token.span.start =>
+        {
+            let span = Span::new(previous.span.start, token.span.end);
+            *previous = TokenWithSpan::new(Token::Placeholder(format!(":{}", word.value)), span);
+        }
+        _ => tokens.push(token),
+    }
 }
 
 pub(crate) fn quote_identifier(name: &str) -> String {

@@ -661,3 +661,40 @@ fn name_each_change_that_ends_subscriptions() {
         assert!(message.ends_with(expected_change.unwrap_or_default()), "{next}: {message}");
     }
 }
+
+#[test]
+fn refuse_a_declared_filter_that_could_do_more_than_remove_rows() {
+    let compile_query = |sql: &str| compile_with_config("CREATE TABLE t (id int PRIMARY KEY, a int)", sql, "");
+    for (field, statement, expected_message) in [
+        ("a = a", "SELECT id FROM t WHERE id = 1 OR :filter", "conjunct of the outermost WHERE"),
+        ("a = a", "SELECT id FROM t WHERE id NOT IN (SELECT id FROM t WHERE :filter)", "conjunct of the outermost"),
+        ("a = a", "SELECT :filter AS is_match FROM t WHERE :filter", "must occur once"),
+        ("a = a) OR (true", "SELECT id FROM t WHERE :filter", "syntax error"),
+        ("not = a", "SELECT id FROM t WHERE :filter", "is reserved"),
+        ("a = b", "SELECT id FROM t WHERE :filter", "column \"b\" does not exist"),
+    ] {
+        let message = compile_query(&format!("-- filter: {field}\n{statement}")).unwrap_err();
+        assert!(message.contains(expected_message), "{statement}: {message}");
+    }
+    for prose in
+        ["-- filter: a = 1 by default\nSELECT id FROM t", "-- order: newest first\nSELECT id FROM t WHERE a = :order"]
+    {
+        assert!(compile_query(prose).unwrap().list_queries()[0].shapes.is_none());
+    }
+}
+
+#[test]
+fn share_a_view_between_tokens_that_agree_on_the_claims_of_its_policies() {
+    let schema_sql = "CREATE TABLE t (id int PRIMARY KEY, team int); ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION jwt() RETURNS jsonb LANGUAGE sql RETURN coalesce(
+            nullif(current_setting('request.jwt.claim', true), ''), nullif(current_setting('request.jwt.claims'), ''))::jsonb;
+        CREATE POLICY own ON t USING (team = ((SELECT jwt()) -> 'app' ->> 'team')::int)";
+    let application =
+        compile_with_config(schema_sql, "SELECT id FROM t", "[row_level_security]\nrole = 'user'").unwrap();
+    let query = &application.list_queries()[0];
+    let bind_claims = |json: &str| query.bind_parameters(&Default::default(), &serde_json::from_str(json).unwrap());
+    let expected = bind_claims(r#"{"app": {"team": 1}, "sub": "a", "exp": 1}"#).unwrap();
+    assert_eq!(bind_claims(r#"{"app": {"team": 1}, "sub": "b", "exp": 2}"#).unwrap(), expected);
+    assert_ne!(bind_claims(r#"{"app": {"team": 2}, "sub": "a", "exp": 1}"#).unwrap(), expected);
+    assert_eq!(query.find_confining_claim(), Some("app"));
+}

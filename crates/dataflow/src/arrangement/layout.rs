@@ -50,6 +50,11 @@ impl Layout {
         self.indexes.iter()
     }
 
+    /// Returns whether this layout has all columns and indexes of `other`.
+    pub fn contains(&self, other: &Self) -> bool {
+        self.has_columns_of(other) && other.indexes.iter().all(|index| self.indexes.contains(index))
+    }
+
     pub fn has_columns_of(&self, other: &Self) -> bool {
         other.iter_used_columns().all(|column| self.is_column_used.get(column) == Some(&true))
     }

@@ -109,7 +109,10 @@ impl Dataflow {
         let input_index = input_index.expect("the evaluation has requested the input");
         let number = instance.circuit.inputs[input_index].arrangement;
         // After the copy of a table, the live plan reads it as another input.
-        let live_definition = self.programs.get(&fingerprint).and_then(|program| program.inputs.get(input_index));
+        let live_definition = self.programs.get(&fingerprint).and_then(|program| match program.shapes {
+            Some(_) => definitions.get(input_index),
+            None => program.inputs.get(input_index),
+        });
         let live_number = live_definition.and_then(|it| self.inputs.find_arrangement(it.kind.get_input(partition)));
         let mut shared_rows = SharedRows { layout: definitions[input_index].layout.clone(), ..SharedRows::default() };
         let arrangement = match live_number {
@@ -135,7 +138,10 @@ impl Dataflow {
     fn find_past_program(&self, view: PastView<'_>) -> Result<Rc<Program>, DataflowError> {
         let fingerprint = view.plan.fingerprint;
         let programs = view.plans.map_or(&self.programs, |plans| &plans.programs);
-        programs.get(&fingerprint).cloned().ok_or(DataflowError::UnknownQuery { fingerprint })
+        Ok(programs
+            .get(&fingerprint)
+            .ok_or(DataflowError::UnknownQuery { fingerprint })?
+            .select_shape(view.parameters)?)
     }
 
     /// Returns the live arrangement of each input of `program`, if it has the position of `view`.

@@ -403,10 +403,13 @@ impl Dataflow {
         parameters: &[u8],
         tenant: &Tenant,
     ) -> Result<ViewLocation, DataflowError> {
-        let instance = match self.lanes.choose_lane(plan, tenant, &self.instances) {
+        let PlanId { fingerprint, .. } = plan;
+        let program = self.programs.get(&fingerprint).ok_or(DataflowError::UnknownQuery { fingerprint })?;
+        let program = program.select_shape(parameters)?;
+        let instance = match self.lanes.choose_lane(plan, &program, tenant, &self.instances) {
             LaneChoice::Existing(instance) => instance as usize,
             LaneChoice::New { lane, owner } => {
-                let instance = self.create_instance(plan, lane)?;
+                let instance = self.create_instance(plan, program, lane)?;
                 self.instances[instance].usage.owner = owner;
                 self.yield_instance(instance as Slot, tenant.clone());
                 instance
@@ -419,16 +422,10 @@ impl Dataflow {
         })
     }
 
-    fn create_circuit(&mut self, plan: PlanId, instance: Slot) -> Result<Circuit, DataflowError> {
-        let PlanId { fingerprint, partition } = plan;
-        let program = self.programs.get(&fingerprint).ok_or(DataflowError::UnknownQuery { fingerprint })?;
-        let arrangements = self.inputs.resolve_inputs(program, partition, &mut self.resources)?;
-        Ok(Circuit::new(program.clone(), &arrangements, Some(instance), &mut self.resources))
-    }
-
-    fn create_instance(&mut self, plan: PlanId, lane: Lane) -> Result<usize, DataflowError> {
+    fn create_instance(&mut self, plan: PlanId, program: Rc<Program>, lane: Lane) -> Result<usize, DataflowError> {
         let instance = self.instances.vacant_key();
-        let circuit = self.create_circuit(plan, instance as Slot)?;
+        let arrangements = self.inputs.resolve_inputs(&program, plan.partition, &mut self.resources)?;
+        let circuit = Circuit::new(program, &arrangements, Some(instance as Slot), &mut self.resources);
         for (input, definition) in circuit.inputs.iter().zip(&circuit.program.inputs) {
             if !circuit.program.is_replicated(definition) {
                 self.resources.arrangements[input.arrangement].readers.push(instance as Slot);

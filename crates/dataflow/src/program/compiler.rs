@@ -51,7 +51,8 @@ pub(crate) fn compile_program(
         };
         compiler.compile_root();
         if compiler.fallible_previous_columns == fallible_previous_columns {
-            return compiler.program;
+            let shapes = super::shapes::ShapePrograms::new(query, schema, limits, hasher);
+            return Program { shapes, ..compiler.program };
         }
         fallible_previous_columns = compiler.fallible_previous_columns;
     }
@@ -73,6 +74,7 @@ fn create_empty_program(query: &Query, limits: Limits, hasher: KeyedHasher) -> P
         has_parameters: !plan.parameters.is_empty(),
         is_guard: Default::default(),
         processed_row_count: Default::default(),
+        shapes: None,
         output: OutputDefinition {
             columns: Vec::new(),
             order: RowOrder::default(),

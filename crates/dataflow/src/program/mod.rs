@@ -8,6 +8,7 @@ mod limits;
 mod lookups;
 mod recursions;
 mod scans;
+mod shapes;
 mod shared_orders;
 mod windows;
 
@@ -102,7 +103,9 @@ pub(crate) struct Program {
     /// Whether some query has this one as its guard. A deploy can change that and keep the program.
     pub is_guard: std::cell::Cell<bool>,
     /// The fuel that all instances have used.
-    pub processed_row_count: std::cell::Cell<u64>,
+    pub processed_row_count: Rc<std::cell::Cell<u64>>,
+    /// If present, only the results of [`Self::select_shape`] run.
+    pub shapes: Option<shapes::ShapePrograms>,
 }
 
 impl Program {

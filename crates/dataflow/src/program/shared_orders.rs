@@ -20,8 +20,12 @@ pub(crate) struct SharedOrders(Vec<SharedOrder>);
 
 impl SharedOrders {
     pub fn from_application(application: &Application) -> Self {
+        Self::from_plans(application.list_queries().iter().flat_map(|query| query.list_plans()))
+    }
+
+    pub fn from_plans<'a>(plans: impl Iterator<Item = &'a plan::Plan>) -> Self {
         let mut orders = Vec::new();
-        for plan in application.list_queries().iter().map(|query| &query.plan) {
+        for plan in plans {
             let mut stack: Vec<&Node> = vec![&plan.root];
             while let Some(node) = stack.pop() {
                 let pages = node.list_paged_scans(plan).into_iter();

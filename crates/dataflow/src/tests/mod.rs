@@ -17,6 +17,7 @@ mod properties;
 mod recursion;
 mod reference;
 mod reference_windows;
+mod shapes;
 mod store;
 mod stored_inputs;
 mod time;

@@ -73,7 +73,16 @@ impl Project {
     }
 
     pub fn open_view(&mut self, arguments: &[i64]) -> ViewId {
-        let parameters = encode_row(arguments.iter().map(|&value| value.into()));
+        self.create_view(encode_row(arguments.iter().map(|&value| value.into())))
+    }
+
+    pub fn open_view_with_json(&mut self, params: &str) -> ViewId {
+        self.create_view(
+            self.query.bind_parameters(&serde_json::from_str(params).unwrap(), &Default::default()).unwrap(),
+        )
+    }
+
+    fn create_view(&mut self, parameters: Vec<u8>) -> ViewId {
         let plan = PlanId { fingerprint: self.query.fingerprint, partition: self.query.get_partition(&parameters) };
         self.dataflow.create_view(plan, &parameters, &"".into()).unwrap()
     }

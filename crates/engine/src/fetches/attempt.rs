@@ -154,6 +154,11 @@ impl<'a, 'context> Attempt<'a, 'context> {
                 replica.inputs.expedite_reload(input);
                 return Err(MissingView::Blocked(Blocker::InputLoad(input)));
             }
+            Err(DataflowError::Failed(error)) => {
+                let version = reader.get_committed_frontier().get_complete_version();
+                let (code, message) = (error.get_code().to_owned(), error.to_string());
+                return Err(MissingView::Ended(EndCause::Failed { version, code, message }));
+            }
             result => result.expect("the query exists and its inputs are loaded"),
         };
         replica.views.add_subscriber(view, plan, fetch.subscriber);

@@ -11,7 +11,7 @@ use crate::cluster::{
 };
 use crate::database::{Database, query_text, try_connect};
 
-const SCHEMA_SQL: &str = r#"
+pub const SCHEMA_SQL: &str = r#"
     CREATE ROLE member; CREATE ROLE auditor; CREATE ROLE reporter;
     CREATE SCHEMA auth; CREATE SCHEMA private; GRANT USAGE ON SCHEMA auth TO member;
     CREATE FUNCTION auth.jwt() RETURNS jsonb LANGUAGE sql STABLE AS $$
@@ -90,7 +90,7 @@ fn create_directory(queries: &[&str]) -> tempfile::TempDir {
     directory
 }
 
-fn start_cluster(database: &Database, queries: &[&str]) -> Cluster {
+pub fn start_cluster(database: &Database, queries: &[&str]) -> Cluster {
     let cluster = Cluster::spawn(create_directory(queries), &database.server.get_url(), SMALL_CLUSTER);
     cluster.wait_for_manifest();
     cluster
@@ -102,17 +102,17 @@ fn sort_rows(rows: &Value) -> Vec<String> {
     rows
 }
 
-fn query_postgres(client: &mut Client, sql: &str, claims: &Value) -> Vec<String> {
+pub fn query_postgres(client: &mut Client, sql: &str, claims: &Value) -> Value {
     let settings = format!("SET LOCAL request.jwt.claims = '{claims}'; SET LOCAL app.team = '{}'", claims["team"]);
     client.batch_execute(&format!("BEGIN; SET LOCAL ROLE member; {settings}")).unwrap();
     let row_sql = "SELECT json_agg(value) FROM json_each(to_json(result))";
     let rows = query_text(client, &format!("SELECT coalesce(json_agg(({row_sql})), '[]') FROM ({sql}) result"));
     client.batch_execute("COMMIT").unwrap();
-    sort_rows(&serde_json::from_str(&rows).unwrap())
+    serde_json::from_str(&rows).unwrap()
 }
 
 /// Commits `sql`, and returns a version that includes it.
-fn commit_mutation(database: &Database, cluster: &Cluster, id: usize, sql: &str) -> Value {
+pub fn commit_mutation(database: &Database, cluster: &Cluster, id: usize, sql: &str) -> Value {
     database
         .execute(&format!("BEGIN; {sql}; SELECT pg_logical_emit_message(true, 'livejoin.mutation', '{id}'); COMMIT"));
     let url = format!("{}/v1/status?mutation_id={id}", cluster.read_manifest()["primary_urls"][0].as_str().unwrap());
@@ -120,8 +120,18 @@ fn commit_mutation(database: &Database, cluster: &Cluster, id: usize, sql: &str)
 }
 
 fn query_gateway(cluster: &Cluster, index: usize, claims: &Value, minimum_version: &Value) -> Value {
+    query_with_params(cluster, index, &json!({}), claims, minimum_version)
+}
+
+pub fn query_with_params(
+    cluster: &Cluster,
+    index: usize,
+    params: &Value,
+    claims: &Value,
+    minimum_version: &Value,
+) -> Value {
     let token = livejoin_load::sign_token(JWT_SECRET, claims.as_object().unwrap().clone(), Duration::from_secs(3600));
-    let body = json!({"query": format!("query_{index}"), "minimum_version": minimum_version});
+    let body = json!({"query": format!("query_{index}"), "params": params, "minimum_version": minimum_version});
     cluster.wait_for("the query is answered", || {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
         let request = request.bearer_auth(token.as_ref().unwrap()).json(&body);
@@ -143,7 +153,7 @@ fn equal_postgres_for_each_subscriber_from_the_commit_of_each_migration() {
             for (index, sql) in QUERIES.iter().enumerate() {
                 let response = query_gateway(&cluster, index, &claims, &version);
                 let rows = sort_rows(response.get("rows").unwrap_or_else(|| panic!("{sql}: {response}")));
-                assert_eq!(rows, query_postgres(&mut client, sql, &claims), "{sql} after {migration}");
+                assert_eq!(rows, sort_rows(&query_postgres(&mut client, sql, &claims)), "{sql} after {migration}");
                 results.push(rows);
             }
         }

@@ -25,6 +25,7 @@ mod schema_races;
 mod script;
 mod setup;
 mod shadowing;
+mod shapes;
 mod shop;
 mod snapshot_races;
 mod snapshots;

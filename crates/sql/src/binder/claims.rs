@@ -107,10 +107,9 @@ impl Binder<'_> {
         resolve_cast(value, &DataType::Text).map(Some).map_err(attach_location(location))
     }
 
-    /// Narrows the first of the `operands` of `->` or `->>` to one claim, if it is the token.
-    pub(super) fn project_token(&mut self, operator: &str, operands: &mut [Scalar]) {
-        if let ("->" | "->>", [object, key]) = (operator, operands)
-            && matches!(key.data_type, DataType::Text | DataType::Unknown)
+    /// Narrows the `object` before `->` or `->>` to the claim `key`, if it is the token.
+    pub(super) fn project_token(&mut self, object: &mut Scalar, key: &Scalar) {
+        if matches!(key.data_type, DataType::Text | DataType::Unknown)
             && self.is_token(object)
             && let Some(Some(claim)) = evaluate_constant(key)
             && let Ok(projection) = resolve_cast(self.read_token(Some(&claim), false), &object.data_type)

@@ -52,6 +52,7 @@ use self::recursion::OpenCommonTable;
 use self::refused_syntax::check_refused_syntax;
 use self::scope::Scope;
 use self::settings::{bind_block_settings, check_syntax_settings};
+pub(crate) use self::syntax::flatten_chain;
 use self::whole_row::WholeRows;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
@@ -59,6 +60,7 @@ use crate::parser::{parse_tokens, run_with_syntax_stack};
 use crate::plan::{Scalar, SortKey, Variable, VariableInfo};
 use crate::relation::{Block, Item, TableReference, VariableSet, Variables};
 use crate::scalar::ScalarExt;
+use crate::shapes::VALUE_PARAMETER_PREFIX;
 use crate::tokens::Cursor;
 use crate::type_name::UserTypes;
 
@@ -82,7 +84,7 @@ pub(crate) struct BoundStatement {
     pub rounded_comparison_count: usize,
     /// The JSON form of each view, function and policy that the result depends on.
     pub used_definitions: BTreeSet<String>,
-    /// By the name of each parameter that holds a part of the token. Those follow the statement's own.
+    /// By the name of each parameter that holds a part of the token.
     pub token_projections: BTreeMap<String, TokenProjection>,
 }
 
@@ -90,6 +92,16 @@ pub(crate) fn bind_statement(
     schema: &Schema,
     user_types: &UserTypes,
     tokens: &[TokenWithSpan],
+) -> Result<BoundStatement> {
+    bind_with_parameters(schema, user_types, tokens, collect_parameters(tokens)?)
+}
+
+/// The statement gets all `parameters`, in their order, and keeps the types that they have.
+pub(crate) fn bind_with_parameters(
+    schema: &Schema,
+    user_types: &UserTypes,
+    tokens: &[TokenWithSpan],
+    parameters: Vec<VariableInfo>,
 ) -> Result<BoundStatement> {
     let cursor = Cursor::new(tokens);
     if !cursor.starts_with_any(&["select", "with", "values"]) && cursor.peek_token() != &Token::LParen {
@@ -99,7 +111,8 @@ pub(crate) fn bind_statement(
     check_refused_syntax(tokens)?;
     run_with_syntax_stack(tokens, || {
         let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
-        let bind_in_order = |clause_order| bind_syntax_tree(schema, user_types, tokens, &statement, clause_order);
+        let bind_in_order =
+            |clause_order| bind_syntax_tree(schema, user_types, tokens, &statement, parameters.clone(), clause_order);
         // PostgreSQL refuses `SELECT cardinality(:ids) ... WHERE id = ANY(:ids)`, which only the other order can type.
         bind_in_order(ClauseOrder::Postgres).or_else(|_| bind_in_order(ClauseOrder::Evaluation))
     })
@@ -110,6 +123,7 @@ fn bind_syntax_tree(
     user_types: &UserTypes,
     tokens: &[TokenWithSpan],
     statement: &ast::Query,
+    mut parameters: Vec<VariableInfo>,
     clause_order: ClauseOrder,
 ) -> Result<BoundStatement> {
     let cursor = Cursor::new(tokens);
@@ -120,7 +134,6 @@ fn bind_syntax_tree(
         binder.token_parameters = binder.list_token_parameters(&query.block);
         Ok::<_, SqlError>(binder)
     };
-    let mut parameters = collect_parameters(tokens)?;
     let mut binder = infer_types(&parameters, clause_order)?;
     // PostgreSQL cannot type `:id` in `SELECT concat(:id) ... WHERE id = :id::bigint`, so `WHERE` goes first for it.
     if !binder.indeterminate_parameters.is_empty()
@@ -136,6 +149,7 @@ fn bind_syntax_tree(
     let mut parameters = binder.variables.infos;
     parameters.truncate(binder.variables.parameter_count);
     parameters.extend(binder.token_parameters);
+    parameters.sort_by_key(|parameter| parameter.name.starts_with(VALUE_PARAMETER_PREFIX));
     for parameter in parameters.iter_mut().filter(|parameter| parameter.data_type == DataType::Unknown) {
         parameter.data_type = DataType::Text;
     }

@@ -26,7 +26,12 @@ impl ExpressionBinder<'_, '_> {
                 self.bind_connective(expression, operator)
             }
             Expr::BinaryOp { left, op, right } => {
-                let (left, right) = (self.bind_row(left)?, self.bind_row(right)?);
+                let (mut left, right) = (self.bind_row(left)?, self.bind_row(right)?);
+                if let (BinaryOperator::Arrow | BinaryOperator::LongArrow, [object], [key]) =
+                    (op, &mut left[..], &right[..])
+                {
+                    self.binder.project_token(object, key);
+                }
                 compare_rows(&op.to_string(), left, right, location)
                     .inspect(|value| self.binder.record_parameter_types(value))
             }
@@ -79,8 +84,7 @@ impl ExpressionBinder<'_, '_> {
     }
 
     fn apply_operator(&mut self, name: &str, operands: &[&Expr]) -> Result<Scalar> {
-        let mut operands = self.bind_expressions(operands.iter().copied())?;
-        self.binder.project_token(name, &mut operands);
+        let operands = self.bind_expressions(operands.iter().copied())?;
         self.check_resolved(resolve_operator(name, operands))
     }
 

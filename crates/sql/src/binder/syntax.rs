@@ -70,7 +70,7 @@ pub(super) fn as_special_call<'a>(expression: &'a Expr, keyword: &str) -> Option
 }
 
 /// Returns the operands of a chain of `operator`, left to right.
-pub(super) fn flatten_chain<'a>(expression: &'a Expr, operator: &BinaryOperator) -> Vec<&'a Expr> {
+pub(crate) fn flatten_chain<'a>(expression: &'a Expr, operator: &BinaryOperator) -> Vec<&'a Expr> {
     let (mut operands, mut stack) = (Vec::new(), vec![expression]);
     while let Some(expression) = stack.pop() {
         match strip_parentheses(expression) {

@@ -25,7 +25,9 @@ use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
 pub(crate) use self::optional_claims::check_optional_claim;
+use crate::binder::BoundStatement;
 use crate::error::{Result, bail, format_suggestion};
+use crate::plan::Variable;
 use crate::query::{Parameter, Query};
 use crate::relation::Block;
 
@@ -56,15 +58,17 @@ pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> 
     Ok(())
 }
 
-/// Returns `guarded` with `guard`, which has passed [`check_guard_form`]. `block` is the bound statement of `guarded`.
+/// Returns `guarded` with `guard`, which has passed [`check_guard_form`]. `statement` is the bound statement of `guarded`.
 /// `declared_names` are the parameters after `with` in its annotation, which is at `location`.
 pub(crate) fn apply_guard(
     mut guarded: Query,
-    block: &Block,
+    statement: &BoundStatement,
     mut guard: Query,
     declared_names: &[String],
     location: Location,
 ) -> Result<Query> {
+    let (block, parameters) =
+        (&statement.block, Vec::from_iter((0..statement.variables.parameter_count as u32).map(Variable)));
     let (query_name, guard_name) = (&guarded.name, &guard.name);
     let client_parameters = guard.parameters.iter().enumerate().filter(|(_, parameter)| parameter.claim.is_none());
     let client_names = client_parameters.clone().map(|(_, parameter)| parameter.name.as_str());
@@ -91,7 +95,7 @@ pub(crate) fn apply_guard(
                  {declaration} if the value is itself a credential, such as the secret of a share link"
             );
         };
-        if !key_uses::is_used_as_key(block, &guarded.plan.parameters, guarded.plan.parameters[own_index]) {
+        if !key_uses::is_used_as_key(block, &parameters, parameters[own_index]) {
             bail!(
                 location,
                 "guard query \"{guard_name}\" tests \"{name}\", but query \"{query_name}\" does not use it only as a \
@@ -104,15 +108,22 @@ pub(crate) fn apply_guard(
         }
     }
     if guard.parameters.iter().any(|it| it.claim.is_none() && !declared_names.contains(&it.name)) {
-        check_joins(&guarded, block, &guard, location)?;
+        check_joins(&guarded, block, &parameters, &guard, location)?;
     }
     share_defaults(&guarded, &mut guard, location)?;
     Ok(guarded.attach_guard(guard))
 }
 
-fn check_joins(guarded: &Query, block: &Block, guard: &Query, location: Location) -> Result<()> {
-    let (tested, untested) = guarded.plan.parameters.iter().partition(|variable| {
-        let Parameter { name, claim, .. } = &guarded.parameters[variable.get_index()];
+fn check_joins(
+    guarded: &Query,
+    block: &Block,
+    parameters: &[Variable],
+    guard: &Query,
+    location: Location,
+) -> Result<()> {
+    let (tested, untested) = parameters.iter().partition(|variable| {
+        // The others are the values of a filter.
+        let Some(Parameter { name, claim, .. }) = guarded.parameters.get(variable.get_index()) else { return false };
         claim.is_some() || guard.parameters.iter().any(|parameter| parameter.name == *name)
     });
     let Some(table) = joins::find_unjoined_table(block, tested, untested) else { return Ok(()) };

@@ -1,6 +1,6 @@
 //! Row count estimates from keys alone. They only need to order the candidates of one join.
 
-use livejoin_data::DataType;
+use livejoin_data::{DataType, Function};
 
 use super::conditions::Conditions;
 use super::lower::{Lowering, is_pushable, rename_for_branch};
@@ -9,6 +9,7 @@ use super::scan::{find_array_lookup, split_keyed_disjunction};
 use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
 use crate::scalar::ScalarExt;
+use crate::shapes::VALUE_PARAMETER_PREFIX;
 use crate::window::list_common_partition_columns;
 
 const TABLE_ROW_COUNT: f64 = 1e6;
@@ -90,6 +91,12 @@ impl Lowering<'_> {
         if are_all_keyed(&reference.list_primary_key(self.schema), outputs, predicates) {
             return 1.0;
         }
+        let has_filter_value = |predicate: &Scalar| {
+            predicate
+                .list_variables()
+                .iter()
+                .any(|it| self.variables.get_info(*it).name.starts_with(VALUE_PARAMETER_PREFIX))
+        };
         let estimate_selectivity = |predicate: &Scalar| match predicate.as_lookup(outputs) {
             Some((column, value)) => {
                 let data_type = &self.variables.get_info(column).data_type;
@@ -101,6 +108,8 @@ impl Lowering<'_> {
                     JOIN_KEY_SELECTIVITY
                 }
             }
+            // Every filter of a client must lead to the join order whose indexes the deploy has built.
+            None if matches!(predicate.as_call(), Some((Function::Coalesce, _))) && has_filter_value(predicate) => 1.0,
             None if find_array_lookup(predicate, outputs).is_some() => MULTIPLE_KEY_SELECTIVITY,
             None if split_keyed_disjunction(predicate, outputs).is_some() => MULTIPLE_KEY_SELECTIVITY,
             None => FILTER_SELECTIVITY,

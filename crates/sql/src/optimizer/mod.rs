@@ -33,6 +33,7 @@ mod windows;
 
 use livejoin_data::Schema;
 
+pub(crate) use self::partition::PartitionChoice;
 use crate::binder::ClockUses;
 use crate::plan::{Plan, Scalar, SortKey, Variable};
 use crate::relation::{Block, Variables};
@@ -45,6 +46,7 @@ pub(crate) fn build_plan(
     output: Vec<Variable>,
     order: Option<Vec<SortKey>>,
     clock: &ClockUses,
+    partition_choice: PartitionChoice<'_>,
 ) -> (Plan, Option<Scalar>) {
     let mut rewriter = rewrite::Rewriter { schema, variables: &mut variables };
     rewriter.rewrite_windows(&mut block, None);
@@ -54,10 +56,10 @@ pub(crate) fn build_plan(
     let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
     let mut root = prune::prune_node(root, &required);
     limits::LimitPushdown { schema, variables: &mut variables }.rewrite_node(&mut root);
-    let partition_value = partition::confine_scans(&mut root, schema, &variables);
+    let partition_value = partition::confine_scans(&mut root, schema, &variables, partition_choice);
     let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
     let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
     let variables = variables.infos;
-    let plan = Plan { root, variables, parameters, output, order };
+    let plan = Plan { root, variables, parameters, output, order, is_order_indexed: true };
     (plan, partition_value)
 }

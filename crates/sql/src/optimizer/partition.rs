@@ -22,10 +22,25 @@ use crate::plan::{JoinKind, Node, Operator, Recursion, Scalar, Scan, Variable};
 use crate::relation::{VariableSet, Variables};
 use crate::scalar::ScalarExt;
 
-/// Marks the scans for the partition value with the best `Score`, and returns that value.
+#[derive(Clone, Copy)]
+pub(crate) enum PartitionChoice<'a> {
+    /// The value with the highest `Score`.
+    Best,
+    Fixed(Option<&'a Scalar>),
+}
+
+/// Marks the scans for the partition value of `choice`, and returns that value.
 ///
 /// The choice does not depend on `schema.routings`, so a view keeps its partition while they are built.
-pub(super) fn confine_scans(root: &mut Node, schema: &Schema, variables: &Variables) -> Option<Scalar> {
+pub(super) fn confine_scans(
+    root: &mut Node,
+    schema: &Schema,
+    variables: &Variables,
+    choice: PartitionChoice<'_>,
+) -> Option<Scalar> {
+    if let PartitionChoice::Fixed(value) = choice {
+        return value.inspect(|value| _ = Analysis::new(schema, variables, value).visit_node(root, &[])).cloned();
+    }
     let mut candidates: Vec<Scalar> = Vec::new();
     for (_, value) in root.list_scans().into_iter().flat_map(Scan::list_equalities) {
         if variables.is_view_constant(&value) && !candidates.contains(&value) {

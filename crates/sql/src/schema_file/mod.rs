@@ -36,6 +36,7 @@ const SKIPPED_OBJECT_KINDS: &[&str] = &[
     "routine", "aggregate", "trigger", "constraint trigger", "event trigger", "rule", "policy", "extension", "schema",
     "database", "role", "user", "group", "publication", "subscription", "statistics", "collation", "operator", "cast",
     "text search", "default privileges", "foreign", "server", "language", "procedural language", "tablespace",
+    "access method", "conversion", "default conversion", "transform", "trusted", "large object",
 ];
 
 /// The tables and types of `schema.sql`, before ids are assigned.

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use inference::QueryFacts;
 use livejoin_data::{DataType, Schema};
-use livejoin_sql::{Application, Query};
+use livejoin_sql::{Application, Query, Shapes};
 
 use crate::local::UpstreamOptions;
 
@@ -58,7 +58,16 @@ pub fn generate_module(application: &Application) -> anyhow::Result<String> {
             bail!("queries \"{other_name}\" and \"{}\" both map to the type {prefix}Row; rename one", query.name);
         }
         let schema = application.get_schema();
-        types += &format_type(&format!("{prefix}Params"), &list_parameter_fields(query, schema));
+        let mut parameter_fields = list_parameter_fields(query, schema);
+        if let Some(shapes) = &query.shapes {
+            types += &format_shape_types(&prefix, shapes);
+            parameter_fields.extend(shapes.list_parameter_names().map(|name| {
+                let type_text =
+                    if name == "filter" { format!("{prefix}Filter") } else { format!("readonly {prefix}Order[]") };
+                Field { name, type_text, is_optional: true }
+            }));
+        }
+        types += &format_type(&format!("{prefix}Params"), &parameter_fields);
         types += &format_type(&format!("{prefix}Row"), &list_row_fields(query, schema));
         let (key, name) = (format_key(&query.name), quote_string(&query.name));
         entries += &format!("  {key}: {name} as livejoin.Query<{prefix}Params, {prefix}Row>,\n");
@@ -89,6 +98,33 @@ fn list_parameter_fields<'a>(query: &'a Query, schema: &Schema) -> Vec<Field<'a>
         }
     }
     fields
+}
+
+/// Returns the types `NameFilter` and `NameOrder`, of those that the query declares.
+fn format_shape_types(prefix: &str, shapes: &Shapes) -> String {
+    let mut types = String::new();
+    if !shapes.filter_fields.is_empty() {
+        let operands = format!("readonly {prefix}Filter[]");
+        let connectives = [("and", operands.clone()), ("or", operands), ("not", format!("{prefix}Filter"))];
+        let tests = shapes.filter_fields.iter().map(|field| {
+            let value_type = format_parameter_type(&field.data_type);
+            let type_text = match field.data_type {
+                _ if field.is_predicate => value_type,
+                DataType::Text | DataType::Varchar(_) => "livejoin.TextTests".to_owned(),
+                _ => format!("livejoin.Tests<{value_type}>"),
+            };
+            (field.name.as_str(), type_text)
+        });
+        let fields = tests.chain(connectives).map(|(name, type_text)| Field { name, type_text, is_optional: true });
+        types += &format_type(&format!("{prefix}Filter"), &Vec::from_iter(fields));
+    }
+    let keys = Vec::from_iter(
+        shapes.list_order_fields().map(|name| format!("\n  | {{ {}: livejoin.Direction }}", format_key(name))),
+    );
+    if !keys.is_empty() {
+        types += &format!("\nexport type {prefix}Order ={};\n", keys.concat());
+    }
+    types
 }
 
 fn list_row_fields<'a>(query: &'a Query, schema: &Schema) -> Vec<Field<'a>> {

@@ -1,0 +1,20 @@
+# A shape is a part of the parameter row
+
+**Problem.** A list with 25 filters and 14 orders has no single plan. With optional conditions, its first page took 260 to 480 times PostgreSQL's time.
+
+**Options.**
+
+| Design | Why not |
+| --- | --- |
+| A registry of derived queries, each with a fingerprint | Every fetch, frontier exception, ownership rule and past application would have to know about them, and gateways would compile too |
+| One plan that interprets the filter as a value | Each row pays for every declared subquery, and no filter selects an index |
+| **The shape travels in the parameter row** | Chosen. Gateways, links, standbys and resumes see an ordinary view. Only the dataflow selects a program by the row |
+
+**No client adds an index.** A deploy plans prototypes: each order in both directions, each filter as the driving condition, and all filters as
+residual conditions. A shape has up to four candidate plans, and takes the first whose columns and indexes those have. The choice depends only on the
+query, so replicas agree on row keys. The other conjuncts are wrapped in `coalesce(..., false, false)`, which hides them from the optimizer.
+
+**Lanes.** Each shape is an instance with a lane of its own, so a lane's number has 32 bits.
+
+**Limits.** A shape is planned on the event loop, in its tenant's turn among the fetches. Without statistics, the choice between sorting a
+filter's matches and reading in order is by type. A union of both plans, gated by a bounded count of the matches, would adapt and stay deterministic; it is not built.
