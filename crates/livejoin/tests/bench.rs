@@ -218,7 +218,7 @@ async fn upgrade_a_zone_and_roll_it_back() {
 #[tokio::test]
 async fn multiply_commits_and_churn_during_a_surge() {
     let directory = tempfile::tempdir().unwrap();
-    let arguments = "--duration=3 --fault=1500ms:surge:commits:10:1s --fault=1500ms:surge:churn:30:1s";
+    let arguments = "--duration=3 --no-affinity --fault=1500ms:surge:commits:10:1s --fault=1500ms:surge:churn:30:1s";
     let report = run_bench(directory.path(), arguments).await;
     assert_eq!(report["error_messages"], json!([]));
     assert!((600..850).contains(&report["ack_latency_ms"]["count"].as_u64().unwrap()), "60 commits/s for 2 + 10 s");

@@ -77,8 +77,8 @@ pub struct BenchOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), help_heading = "Cluster")]
     pub zones: Option<u16>,
 
-    /// Let each tab stay on the random gateway that it connects to first
-    #[arg(long, conflicts_with = "cluster")]
+    /// Start the local cluster's gateways with --no-affinity, so that each tab stays on a random one
+    #[arg(long, help_heading = "Cluster")]
     pub no_affinity: bool,
 
     /// The database that receives the commits
