@@ -256,7 +256,7 @@ export class Connection {
     this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
   }
 
-  #failAttempt(attempt: Attempt, error: LiveError): void {
+  #failAttempt(attempt: Attempt, error: LiveError, isTimeout = false): void {
     if (attempt === this.#successor) {
       this.#dropSuccessor();
       this.#scheduleAttempt(BACKOFF_INITIAL_MS);
@@ -264,7 +264,8 @@ export class Connection {
     if (attempt !== this.#attempt) return;
     this.#dropAttempt();
     if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    this.#scheduleAttempt(this.#getDelayMaxMs());
+    // The timeouts of different tabs are already spread in time.
+    this.#scheduleAttempt(isTimeout && this.#getRoundCount() === 0 ? 0 : this.#getDelayMaxMs());
     this.#failureCount++;
 
     const wasAccepted = attempt.firstMessageTime !== undefined;
@@ -346,7 +347,7 @@ export class Connection {
       this.#failAttempt(this.#successor, new LiveError("disconnected", "the handshake of a move timed out"));
     if (attempt && timeoutMs !== undefined) {
       const message = `${this.url.origin} did not answer within ${timeoutMs} ms`;
-      this.#failAttempt(attempt, new LiveError("disconnected", message));
+      this.#failAttempt(attempt, new LiveError("disconnected", message), true);
       return;
     }
     if (attempt?.token === undefined) return;

@@ -50,6 +50,10 @@ test("a tab leaves a lost machine within 10 s if its gateways have different hos
   expect(await measureFailoverMs(["ws://lost0", "ws://lost1", "ws://other"], "other")).toBeLessThan(RECOVERY_LIMIT_MS);
 });
 
+test("a tab that has timed out tries the next gateway without a further delay", async () => {
+  expect(await measureFailoverMs(["ws://lost", "ws://other"])).toBeLessThanOrEqual(8_000);
+});
+
 async function startMove(urls: string[], host = "third") {
   const fixture = await createLiveClient(urls);
   fixture.socket.emitMessage({ type: "route", gateways: [{ name: "gateway-2", host }], move: true });

@@ -81,6 +81,12 @@ impl GatewayOrder {
         delay_max.mul_f64(rand::random())
     }
 
+    /// As `record_failure`, without a delay in the first round.
+    pub fn record_timeout(&mut self) -> Duration {
+        let round_count = self.count_rounds();
+        self.record_failure() * round_count.min(1)
+    }
+
     pub fn record_success(&mut self) {
         self.failure_count = 0;
     }

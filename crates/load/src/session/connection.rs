@@ -1,5 +1,6 @@
 //! The task that owns one tab's socket, and resumes on the next gateway after a failure or when it is asked to move.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
@@ -41,6 +42,7 @@ impl SessionHandle {
             order.is_move_requested = false;
             match cause {
                 Disconnect::Failed => tokio::time::sleep(order.record_failure()).await,
+                Disconnect::TimedOut => tokio::time::sleep(order.record_timeout()).await,
                 Disconnect::Replaced => order = GatewayOrder::default(),
                 Disconnect::Scheduled => {}
             }
@@ -146,7 +148,11 @@ impl SessionHandle {
                 biased;
                 () = wakeup.notified() => None,
                 Some(outcome) = OptionFuture::from(successor.as_mut()) => Some(outcome),
-                result = exchange_messages => if result.is_ok() { None } else { break Disconnect::Failed },
+                result = exchange_messages => match result {
+                    Ok(()) => None,
+                    Err(error) if error.kind() == ErrorKind::TimedOut => break Disconnect::TimedOut,
+                    Err(_) => break Disconnect::Failed,
+                },
             };
             let tab = &mut self.borrow_session().viewers.tabs[tab_index];
             match handshake_outcome {

@@ -28,6 +28,8 @@ pub enum Disconnect {
     Replaced,
     /// A scheduled reconnect, without backoff.
     Scheduled,
+    /// The gateway has not answered a probe.
+    TimedOut,
     Failed,
 }
 
