@@ -9,7 +9,6 @@ mod memory_pool;
 mod metrics;
 mod node;
 mod placement;
-mod pressure;
 mod role;
 
 pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY, ROUND_TRIP_TIME_MAX};
@@ -18,5 +17,4 @@ pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, GatewayMember, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;
-pub use pressure::MemoryPressure;
 pub use role::Role;

@@ -326,7 +326,9 @@ impl Engine {
                 self.fetches.wake_blocked_fetches(environment.get_time());
             }
             None => {
-                let bases = self.idle_store.take().map(|store| Bases::open(store, self.config.storage, log_id));
+                let EngineConfig { storage, memory_pool, .. } = &self.config;
+                let bases =
+                    self.idle_store.take().map(|store| Bases::open(store, *storage, memory_pool.clone(), log_id));
                 self.replica =
                     Some(Replica::new(application, version, log_id, &self.config, bases, self.metrics.clone()));
             }
@@ -423,7 +425,8 @@ impl Engine {
             replica.postpone_background_work(now);
         }
         replica.update_takeover(self.fetches.has_takeover_backlog(), now);
-        let reload_deadline = replica.reload_stale_inputs(reader, gateways, self.memory.pressure, now).then_some(now);
+        let reload_deadline =
+            replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
         [step_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
     }

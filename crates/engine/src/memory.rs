@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{MemoryPool, MemoryPressure};
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_progress::Version;
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::EndCause;
@@ -17,7 +17,7 @@ const LANE_END_INTERVAL: Duration = Duration::from_millis(1200);
 
 #[derive(Default)]
 pub(crate) struct MemoryState {
-    pub pressure: MemoryPressure,
+    was_exhausted: bool,
     lane_ended_at: Option<Instant>,
 }
 
@@ -33,17 +33,15 @@ impl Engine {
 
     /// Ends at most one lane.
     pub(crate) fn reclaim_memory(&mut self, now: Instant) {
-        let pressure = self.config.memory_pool.get_pressure();
-        if pressure == MemoryPressure::Exhausted && self.memory.pressure != pressure {
+        let is_exhausted = !self.config.memory_pool.has_room(Priority::FirstResult);
+        if is_exhausted && !self.memory.was_exhausted {
             tracing::warn!(used_bytes = self.config.memory_pool.get_used_bytes(), "at the memory budget");
             self.fetches.wake_blocked_fetches(now);
         }
-        self.memory.pressure = pressure;
+        self.memory.was_exhausted = is_exhausted;
         let Some(replica) = &mut self.replica else { return };
-        replica.bases.iter_mut().for_each(|bases| bases.memory_pressure = pressure);
         let is_due = self.memory.lane_ended_at.is_none_or(|time| time + LANE_END_INTERVAL <= now);
-        let Some((tenant, views)) =
-            (pressure == MemoryPressure::Exhausted && is_due).then(|| replica.dataflow.drop_largest_lane()).flatten()
+        let Some((tenant, views)) = (is_exhausted && is_due).then(|| replica.dataflow.drop_largest_lane()).flatten()
         else {
             return;
         };

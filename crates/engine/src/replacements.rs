@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_data::{ChangeReader, InputId};
 use livejoin_dataflow::StoredLayout;
 use livejoin_progress::{Frontiers, Version};
@@ -82,12 +82,12 @@ impl Replica {
         &mut self,
         reader: &mut LogReader,
         gateways: &mut Gateways,
-        memory_pressure: MemoryPressure,
+        memory_pool: &MemoryPool,
         now: Instant,
     ) -> bool {
         let has_room = match &mut self.bases {
             Some(bases) => !bases.get_store_mut().are_writes_paused(),
-            None => memory_pressure == MemoryPressure::Normal,
+            None => memory_pool.has_room(Priority::Cache),
         };
         while let Some(input) = self.inputs.pop_stale_input() {
             if !self.replacements.inputs.contains_key(&input) && !self.start_replacement(reader, input) {

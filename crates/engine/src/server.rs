@@ -70,7 +70,6 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let memory_pool = options.memory.create_pool()?;
     let buffer_bytes_max = memory_pool.limit_buffer_bytes(usize::MAX);
     let limit_bytes = |size: ByteSize| buffer_bytes_max.min(size.as_u64() as usize);
-    let default_storage = StorageConfig::default();
     let config = EngineConfig {
         name: options.node.name.clone(),
         log_servers: options.node.log_servers.clone(),
@@ -79,14 +78,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
         pending_bytes_max: limit_bytes(options.pending_bytes_max),
         limits: Limits::default(),
         memory_pool,
-        storage: StorageConfig {
-            cache_bytes: limit_bytes(options.cache_bytes),
-            unmerged_bytes_max: default_storage.unmerged_bytes_max.min(buffer_bytes_max / 2),
-            unwritten_bytes_max: default_storage.unwritten_bytes_max.min(buffer_bytes_max),
-            queued_bytes_max: default_storage.queued_bytes_max.min(buffer_bytes_max),
-            resume_bytes_max: default_storage.resume_bytes_max.min(buffer_bytes_max),
-            ..default_storage
-        },
+        storage: StorageConfig { cache_bytes: options.cache_bytes.as_u64() as usize, ..StorageConfig::default() },
     };
     let temporary_directory;
     let directory = match &options.data_dir {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::Priority;
 use livejoin_data::StreamId;
 use livejoin_dataflow::Tenant;
 use serde_json::{Value, json};
@@ -88,7 +88,7 @@ impl Engine {
             "gateway_count": self.gateways.links.len(),
             "queries": replica.views.queries.values().filter(|state| is_reported(state)).map(describe_query).collect::<Vec<_>>(),
             "busy_tenants": busy_tenants.map(describe_tenant).collect::<Vec<_>>(),
-            "is_memory_exhausted": self.memory.pressure == MemoryPressure::Exhausted,
+            "is_memory_exhausted": !self.config.memory_pool.has_room(Priority::FirstResult),
             "shard_lag_ms": shard_lag_ms,
             "stalled_streams": reported_inputs.map(|input| self.describe_delay(replica, input, now)).collect::<Vec<_>>(),
         })

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_dataflow::Dataflow;
 
 /// The keys and rows that one poll visits at most.
@@ -13,7 +13,7 @@ const SLICE_FUEL: isize = 1024;
 /// The keys and rows that are due per interval at least, and during a full eviction.
 const INTERVAL_FUEL_MIN: isize = 128;
 const FULL_EVICTION_INTERVAL_FUEL: isize = 16_384;
-/// A full eviction ends the running sweep, and makes two more. High memory pressure repeats it after a pause.
+/// A full eviction ends the running sweep, and makes two more. It repeats after a pause while caches have no room.
 const FULL_EVICTION_SWEEP_COUNT: usize = 3;
 const FULL_EVICTION_PAUSE: Duration = Duration::from_secs(10);
 /// At least 10 s, which covers a takeover.
@@ -42,7 +42,7 @@ impl EvictionPacer {
         self.balance > 0 && !(1..=POSTPONED_INTERVAL_COUNT_MAX).contains(&self.postponed_interval_count)
     }
 
-    /// Has no effect under memory pressure, or once it has lasted for `POSTPONED_INTERVAL_COUNT_MAX`.
+    /// Has no effect while caches have no room, or once it has lasted for `POSTPONED_INTERVAL_COUNT_MAX`.
     pub fn postpone_eviction(&mut self, end: Instant) {
         self.postponed_until = Some(end);
     }
@@ -52,16 +52,17 @@ impl EvictionPacer {
         &mut self,
         dataflow: &mut Dataflow,
         cache_bytes: usize,
-        pressure: MemoryPressure,
+        memory_pool: &MemoryPool,
         now: Instant,
     ) {
-        let is_postponed = pressure == MemoryPressure::Normal && self.postponed_until.is_some_and(|end| now < end);
+        let has_cache_room = memory_pool.has_room(Priority::Cache);
+        let is_postponed = has_cache_room && self.postponed_until.is_some_and(|end| now < end);
         self.postponed_interval_count = if is_postponed { self.postponed_interval_count + 1 } else { 0 };
         if self.remaining_sweep_count > 0 {
             self.next_full_eviction_at = Some(now + FULL_EVICTION_PAUSE);
         }
         let is_due = self.next_full_eviction_at.is_none_or(|time| time <= now);
-        if pressure == MemoryPressure::Exhausted || (pressure == MemoryPressure::High && is_due) {
+        if !memory_pool.has_room(Priority::FirstResult) || (!has_cache_room && is_due) {
             self.remaining_sweep_count = FULL_EVICTION_SWEEP_COUNT;
             self.next_full_eviction_at = Some(now + FULL_EVICTION_PAUSE);
         }

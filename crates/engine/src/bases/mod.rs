@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_cluster::MemoryPressure;
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_data::InputId;
 use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
 use livejoin_progress::Version;
@@ -46,8 +46,6 @@ const ACTIVITY_CHECK_COUNT_MAX: usize = 256;
 const RESUMED_INPUT_COUNT_MAX: usize = 16;
 /// The records of a bulk write have at least this size, and those of most transactions do not.
 const LARGE_RECORD_BYTES_MIN: usize = 4 << 10;
-/// While memory is low, the cache and the changes that wait for the disk get one part in this many of their limits.
-const LOW_MEMORY_DIVISOR: usize = 4;
 /// One exchange adds the rows of one large response, and about these bytes of the others.
 const APPLIED_RESPONSE_BYTES_TARGET: usize = 128 << 10;
 const LARGE_RESPONSE_BYTES_MIN: usize = 32 << 10;
@@ -58,6 +56,7 @@ const KEPT_CHANGES_DIVISOR: usize = 4;
 /// A passive input collects the records of a bulk write for this time. Its first view would keep all their rows in memory.
 const BULK_MERGE_DELAY: Duration = Duration::from_secs(1);
 
+/// Each size also falls with the free bytes of the memory pool.
 #[derive(Clone, Copy, Debug)]
 pub struct StorageConfig {
     /// The memory for rows that no view needs.
@@ -171,13 +170,13 @@ pub(crate) struct Bases {
     row_buffer: Vec<u8>,
     merge_schedule: MergeSchedule,
     eviction_pacer: EvictionPacer,
-    pub memory_pressure: MemoryPressure,
+    memory_pool: MemoryPool,
     maintenance_due_at: Option<Instant>,
 }
 
 impl Bases {
     /// Discards what `store` holds for another log.
-    pub fn open(mut store: Store, config: StorageConfig, log_id: LogId) -> Self {
+    pub fn open(mut store: Store, config: StorageConfig, memory_pool: MemoryPool, log_id: LogId) -> Self {
         // The id is a secret, and the store writes its identity to disk.
         store.open(xxh3_128(&log_id.0).to_le_bytes());
         Self {
@@ -196,7 +195,7 @@ impl Bases {
             row_buffer: Vec::new(),
             merge_schedule: MergeSchedule::default(),
             eviction_pacer: EvictionPacer::default(),
-            memory_pressure: MemoryPressure::Normal,
+            memory_pool,
             maintenance_due_at: None,
         }
     }
@@ -211,7 +210,8 @@ impl Bases {
     }
 
     pub fn is_load_queue_full(&self) -> bool {
-        self.store.get_queued_bytes() + self.running_merges.get_catch_up_bytes() > self.config.queued_bytes_max
+        self.store.get_queued_bytes() + self.running_merges.get_catch_up_bytes()
+            > self.memory_pool.limit_buffer_bytes(self.config.queued_bytes_max)
     }
 
     /// Returns the bytes of the changes that are neither in a history nor on disk.
@@ -227,7 +227,7 @@ impl Bases {
     #[inline]
     pub fn limit_changes(&mut self, dataflow: &Dataflow, reader: &mut LogReader, input: InputId, record_bytes: usize) {
         let factor = if record_bytes >= LARGE_RECORD_BYTES_MIN { 1 } else { 2 };
-        if self.get_unmerged_bytes(dataflow) / factor > self.limit_bytes(self.config.unwritten_bytes_max)
+        if self.get_unmerged_bytes(dataflow) / factor > self.get_unwritten_bytes_max()
             && let Some(state) = self.states.get_mut(&input).filter(|state| !state.is_paused)
         {
             state.is_paused = true;
@@ -426,7 +426,7 @@ impl Bases {
             events.push(BaseEvent::RowsRead(request.input));
         }
         // A view that reads a large key would outgrow the budget before its lane ends.
-        let has_memory = self.memory_pressure != MemoryPressure::Exhausted;
+        let has_memory = self.memory_pool.has_room(Priority::FirstResult);
         if let Some((request, response)) = self.large_responses.pop_front_if(|_| has_memory) {
             dataflow.complete_read(&request, &response);
             events.push(BaseEvent::RowsRead(request.input));
@@ -449,8 +449,8 @@ impl Bases {
             self.resume_inputs(dataflow, reader);
             self.eviction_pacer.start_interval(
                 dataflow,
-                self.limit_bytes(self.config.cache_bytes),
-                self.memory_pressure,
+                self.memory_pool.limit_buffer_bytes(self.config.cache_bytes),
+                &self.memory_pool,
                 now,
             );
         }
@@ -458,7 +458,7 @@ impl Bases {
         if self.eviction_pacer.has_backlog() {
             return Some(now);
         }
-        let is_urgent = self.memory_pressure != MemoryPressure::Normal || !self.paused_inputs.is_empty();
+        let is_urgent = !self.memory_pool.has_room(Priority::Cache) || !self.paused_inputs.is_empty();
         self.store.get_next_deadline().into_iter().chain(self.maintenance_due_at.filter(|_| is_urgent)).min()
     }
 
@@ -518,12 +518,12 @@ impl Bases {
         }
     }
 
-    fn limit_bytes(&self, bytes_max: usize) -> usize {
-        if self.memory_pressure == MemoryPressure::Normal { bytes_max } else { bytes_max / LOW_MEMORY_DIVISOR }
+    fn get_unwritten_bytes_max(&self) -> usize {
+        self.memory_pool.limit_buffer_bytes(self.config.unwritten_bytes_max)
     }
 
     fn resume_inputs(&mut self, dataflow: &Dataflow, reader: &mut LogReader) {
-        if self.get_unmerged_bytes(dataflow) > self.limit_bytes(self.config.unwritten_bytes_max) {
+        if self.get_unmerged_bytes(dataflow) > self.get_unwritten_bytes_max() {
             return;
         }
         for input in self.paused_inputs.drain(..self.paused_inputs.len().min(RESUMED_INPUT_COUNT_MAX)) {
@@ -556,7 +556,7 @@ impl Bases {
         }
         self.merge_schedule.select_largest_inputs(
             dataflow.get_total_unmerged_bytes() + self.passive_bytes,
-            self.limit_bytes(self.config.unmerged_bytes_max),
+            self.config.unmerged_bytes_max.min(self.memory_pool.limit_buffer_bytes(usize::MAX) / 2),
             |input| dataflow.get_unmerged_bytes(input) + self.states[&input].get_passive_bytes(),
             now,
         );
@@ -627,7 +627,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "N780: the load queue ignores memory_pressure")]
     fn shorten_the_load_queue_while_memory_is_low() {
         let source = ApplicationSource {
             schema_sql: "CREATE TABLE items (id int PRIMARY KEY)".to_owned(),
@@ -643,15 +642,15 @@ mod tests {
 
         let disk = MemoryDisk::default();
         let store = Store::new(Box::new(disk.clone()), StoreConfig { sorted_bytes_max: 1, ..StoreConfig::default() });
-        let config = StorageConfig { queued_bytes_max: 2 * rows.len(), ..StorageConfig::default() };
-        let mut bases = Bases::open(store, config, LogId([0; 16]));
+        let memory_pool = MemoryPool::new(20 * rows.len(), || 0);
+        let mut bases = Bases::open(store, StorageConfig::default(), memory_pool.clone(), LogId([0; 16]));
         while disk.get_queued_job_count() > 0 {
             disk.run_job(0);
             bases.exchange_reads(&mut dataflow, Instant::now());
         }
         bases.add_rows(&mut dataflow, input, rows.into());
         assert!(!bases.is_load_queue_full());
-        bases.memory_pressure = MemoryPressure::High;
-        assert!(bases.is_load_queue_full(), "N780: the load queue ignores memory_pressure");
+        let _views = memory_pool.reserve_bytes(memory_pool.get_free_bytes(Priority::Cache));
+        assert!(bases.is_load_queue_full());
     }
 }

@@ -41,6 +41,7 @@ pub(super) struct Evaluations {
 
 impl Evaluations {
     pub fn new(memory_pool: MemoryPool, bytes_max: usize) -> Self {
+        let bytes_max = memory_pool.limit_buffer_bytes(bytes_max);
         Self { memory_pool, bytes_max, queues: BTreeMap::new(), running: BTreeMap::new(), last_unlimited_bytes: 0 }
     }
 
@@ -112,7 +113,7 @@ impl Evaluations {
     }
 
     fn get_initial_bytes(&self) -> usize {
-        (self.bytes_max.min(self.memory_pool.get_capacity_bytes()) / RUNNING_COUNT_MAX).next_power_of_two()
+        (self.bytes_max / RUNNING_COUNT_MAX).next_power_of_two()
     }
 
     /// Returns the key of a queue whose next evaluation may start, and whether it gets a reservation.
