@@ -40,7 +40,7 @@ impl AvailabilityReporter {
         }
         self.next_update_at = Some(now + UPDATE_INTERVAL);
         let stalls = find_stalls(replica, reader, now);
-        let Replica { application, inputs, views, dataflow, refuses_standbys, .. } = replica;
+        let Replica { application, inputs, views, dataflow, refuses_standbys, is_busy, .. } = replica;
         let mut changed_partitions = inputs.take_changed_partitions();
         let mut new_tables = BTreeSet::new();
         for &partition in &changed_partitions {
@@ -72,6 +72,7 @@ impl AvailabilityReporter {
         }
         let mut has_changed =
             std::mem::replace(&mut self.report.refuses_standbys, *refuses_standbys) != *refuses_standbys;
+        has_changed |= std::mem::replace(&mut self.report.is_busy, *is_busy) != *is_busy;
         for &partition in changed_partitions.union(&self.stalled_partitions) {
             let worst = inputs.list_streams(partition).map(get_availability).max();
             let previous = match worst.filter(|worst| *worst < Availability::Unavailable) {

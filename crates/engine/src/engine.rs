@@ -26,7 +26,7 @@ use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
 use crate::replica::{Replica, STEP_ROW_COUNT};
-use crate::update_lag::{LagSample, LoadLevel, UpdateLag};
+use crate::update_lag::{LagSample, LoadLevel, OVERDUE_PLAN_COUNT_MAX, UpdateLag};
 use crate::verification::Verification;
 use crate::views::end_subscription;
 
@@ -371,8 +371,10 @@ impl Engine {
             reported_index: reader.get_newest_reported_index(),
             received_index: state.head.index,
             record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
+            overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX),
         });
         let level = update_lag.get_level();
+        replica.is_busy = update_lag.is_busy();
         replica.refuses_standbys = level != LoadLevel::Current || !config.memory_pool.has_room(Priority::Standby);
         // A gateway that lacks the report would open the standbys again.
         if self.availability.report.refuses_standbys
@@ -404,8 +406,13 @@ impl Engine {
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
+        let committed = reader.get_committed_frontier().get_complete_version();
+        let is_behind = self.update_lag.get_level() != LoadLevel::Current;
+        let overdue_version =
+            if self.update_lag.is_behind_log() { committed } else { replica.find_overdue_version(now) };
+        replica.dataflow.set_overdue_version(overdue_version);
         let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
-        self.fetches.are_updates_behind = self.update_lag.get_level() != LoadLevel::Current;
+        self.fetches.are_updates_behind = is_behind;
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -415,7 +422,6 @@ impl Engine {
             memory_pool: &self.config.memory_pool,
         });
         let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
-        let committed = reader.get_committed_frontier().get_complete_version();
         replica.compact_history(
             now,
             committed,
@@ -425,6 +431,7 @@ impl Engine {
             replica.postpone_background_work(now);
         }
         replica.update_takeover(self.fetches.has_takeover_backlog(), now);
+        replica.dataflow.has_takeover_backlog |= is_behind;
         let reload_deadline =
             replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);

@@ -1,4 +1,4 @@
-//! A ring buffer of the recent events of all views. The promotion of a standby view replays them.
+//! A ring buffer of the recent events of all views. The promotion of a standby view replays them, and a resume merges them.
 //!
 //! All views share one buffer, which is bounded in bytes. Each entry links to the previous entry of its view, so a view
 //! stores only an [`EventChain`] of 8 bytes, and an idle view costs no time. Eviction does not visit the view.

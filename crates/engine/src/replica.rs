@@ -41,6 +41,8 @@ const POSTPONEMENT_DURATION: Duration = Duration::from_secs(1);
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 /// No deferred load starts while the store sorts this many inputs, which keeps those loads to about one core.
 const SORTING_COUNT_MAX: usize = 2;
+/// A record is overdue after this time, plus up to `HISTORY_SAMPLE_INTERVAL`.
+const OVERDUE_DURATION: Duration = Duration::from_millis(250);
 const HISTORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Replica {
@@ -54,6 +56,8 @@ pub(crate) struct Replica {
     pub promotions: Promotions,
     /// Becomes `AvailabilityReport::refuses_standbys`.
     pub refuses_standbys: bool,
+    /// Becomes `AvailabilityReport::is_busy`.
+    pub is_busy: bool,
     pub inputs: InputManager,
     pub replacements: Replacements,
     pub past_results: PastResults,
@@ -94,6 +98,7 @@ impl Replica {
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             promotions: Promotions::default(),
             refuses_standbys: false,
+            is_busy: false,
             inputs: InputManager::default(),
             replacements: Replacements::new(config.pending_bytes_max),
             newest_fork: Version::INITIAL,
@@ -459,6 +464,12 @@ impl Replica {
         exceptions.sort_by_key(|it| (it.query_fingerprint, it.partition, it.lane, it.frontier));
         exceptions.dedup_by_key(|it| (it.query_fingerprint, it.partition, it.lane));
         exceptions
+    }
+
+    /// Returns a version that was committed at least `OVERDUE_DURATION` ago.
+    pub fn find_overdue_version(&self, now: Instant) -> Version {
+        let sample = self.history_samples.iter().rfind(|(time, _)| *time + OVERDUE_DURATION <= now);
+        sample.map_or(Version::INITIAL, |(_, version)| *version)
     }
 
     /// Frees the row versions that are older than the history's duration or beyond its byte budget. A plan that is

@@ -11,6 +11,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The engine is behind if it lacks a record that a log server had reported this many samples ago.
 const BEHIND_SAMPLE_COUNT: usize = 2;
 
+/// The engine is also behind if this many plans are overdue, which is more than a few expensive tenants cause.
+pub(crate) const OVERDUE_PLAN_COUNT_MAX: usize = 32;
+
+const BUSY_DURATION_MAX: Duration = Duration::from_secs(5);
+
 /// Half of the limit on a delivery.
 const LOST_DURATION_MAX: Duration = Duration::from_secs(1);
 
@@ -29,6 +34,8 @@ pub(crate) struct LagSample {
     pub received_index: u64,
     /// The writer's clock at the newest received record.
     pub record_unix_time_us: u64,
+    /// The plans whose updates are overdue and wait only for the engine's thread.
+    pub overdue_plan_count: usize,
 }
 
 #[derive(Default)]
@@ -37,6 +44,8 @@ pub(crate) struct UpdateLag {
     samples: VecDeque<LagSample>,
     /// Present while the engine is behind: how much its lag has grown from its minimum since then.
     lost_duration: Option<Duration>,
+    /// Grows while the engine is behind, and falls as fast while it is current.
+    busy_duration: Duration,
 }
 
 impl UpdateLag {
@@ -57,14 +66,31 @@ impl UpdateLag {
                     .saturating_sub(Duration::from_micros(advance_us)),
             }
         });
+        let elapsed = self.samples.back().map_or(Duration::ZERO, |previous| sample.sampled_at - previous.sampled_at);
         if self.samples.len() == BEHIND_SAMPLE_COUNT {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
+        self.busy_duration = match self.get_level() {
+            LoadLevel::Current => self.busy_duration.saturating_sub(elapsed),
+            LoadLevel::Behind | LoadLevel::Overloaded => BUSY_DURATION_MAX.min(self.busy_duration + elapsed),
+        };
+    }
+
+    /// Returns whether the engine is behind, or has been current for less time than it was behind.
+    pub fn is_busy(&self) -> bool {
+        !self.busy_duration.is_zero()
+    }
+
+    pub fn is_behind_log(&self) -> bool {
+        self.lost_duration.is_some()
     }
 
     pub fn get_level(&self) -> LoadLevel {
         match self.lost_duration {
+            None if self.samples.back().is_some_and(|it| it.overdue_plan_count >= OVERDUE_PLAN_COUNT_MAX) => {
+                LoadLevel::Behind
+            }
             None => LoadLevel::Current,
             Some(duration) if duration < LOST_DURATION_MAX => LoadLevel::Behind,
             Some(_) => LoadLevel::Overloaded,
@@ -89,6 +115,7 @@ mod tests {
                 reported_index: elapsed_ms,
                 received_index,
                 record_unix_time_us: 1000 * received_index,
+                overdue_plan_count: 0,
             });
             Some(lag.get_level())
         }));
@@ -100,6 +127,22 @@ mod tests {
     fn report_an_overload_until_the_engine_has_caught_up() {
         let levels = list_levels(|elapsed_ms| Some((elapsed_ms / 2).max((2 * elapsed_ms).saturating_sub(9000))));
         assert_eq!(levels, [Current, Behind, Overloaded, Behind, Current]);
+    }
+
+    #[test]
+    fn stay_busy_for_as_long_as_many_plans_were_overdue() {
+        let (mut lag, start) = (UpdateLag::default(), Instant::now());
+        let busy_samples = Vec::from_iter((0..50).filter(|&index| {
+            lag.add_sample(LagSample {
+                sampled_at: start + index * SAMPLE_INTERVAL,
+                reported_index: 0,
+                received_index: 0,
+                record_unix_time_us: 0,
+                overdue_plan_count: OVERDUE_PLAN_COUNT_MAX - usize::from(!(10..20).contains(&index)),
+            });
+            lag.is_busy()
+        }));
+        assert_eq!(busy_samples, Vec::from_iter(10..29));
     }
 
     #[test]

@@ -3,12 +3,20 @@
 //! A large event is sent in chunks, only while the link has little queued. From then until its last event has been sent, its
 //! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too. The
 //! withheld views take turns of about one chunk, so that none waits for a much larger event of another.
+//!
+//! The deltas that wait behind an event are merged where that halves them, so a view's backlog follows the size of its result
+//! and not its rate of changes. The view then has a gap, as after a skip.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use livejoin_protocol::view::{ViewEvent, ViewId};
+use livejoin_protocol::change::merge_changes;
+use livejoin_protocol::view::{ResultChange, ViewEvent, ViewId};
 use rustc_hash::FxHashMap;
+
+/// Smaller deltas are not worth a gap, and larger ones would take too long to merge.
+const MERGED_BYTES: RangeInclusive<usize> = (256 << 10)..=(16 << 20);
 
 #[derive(Default)]
 struct ViewQueue {
@@ -21,12 +29,68 @@ struct ViewQueue {
     added_bytes: usize,
     /// The `added_bytes` of the answers that were sent in chunks. It falls with `size_bytes`, which it never exceeds.
     answer_backlog_bytes: usize,
+    /// The bytes that the last call of `merge_deltas` left, and those that have been queued since.
+    merged_bytes: usize,
+    unmerged_bytes: usize,
 }
 
 impl ViewQueue {
     /// Returns the first event, if it is the answer to a fetch.
     fn get_answer(&self) -> Option<&ViewEvent> {
         self.events.front().filter(|event| matches!(event, ViewEvent::Fetched { .. }))
+    }
+
+    /// Replaces the last deltas by a gap and their merge. The first event stays, since a part of it may have been sent.
+    fn merge_deltas(&mut self) {
+        (self.merged_bytes, self.unmerged_bytes) = (self.merged_bytes + self.unmerged_bytes, 0);
+        let events = self.events.make_contiguous();
+        let Some(&ViewEvent::Delta { view, version, change: ResultChange { handle, row_count, .. }, .. }) =
+            events.last()
+        else {
+            return;
+        };
+        // An empty result is a guard's denial.
+        let is_mergeable = |event: &ViewEvent| match event {
+            ViewEvent::Delta { change, .. } => change.row_count > 0,
+            event => matches!(event, ViewEvent::Skipped { .. }),
+        };
+        let mergeable_start = events[1..].iter().rposition(|event| !is_mergeable(event)).map_or(0, |index| index + 1);
+        // The gap starts at a result of its own timeline, which also keeps the delta of a fork separate.
+        let find_gap_start = |(index, event): (usize, &ViewEvent)| match *event {
+            ViewEvent::Delta { version: start, .. } | ViewEvent::Fetched { version: start, .. } => {
+                (start.timeline == version.timeline).then_some((index + 1, start))
+            }
+            _ => None,
+        };
+        let Some((start, previous)) = events.iter().enumerate().skip(mergeable_start).find_map(find_gap_start) else {
+            return;
+        };
+        let deltas = Vec::from_iter(events[start..].iter().filter_map(|event| match event {
+            ViewEvent::Delta { commit_unix_time_us, previous_checksum, change, .. } => {
+                Some((*commit_unix_time_us, *previous_checksum, change))
+            }
+            _ => None,
+        }));
+        let changes = deltas.iter().map(|(_, _, change)| *change);
+        if deltas.len() < 2 || !MERGED_BYTES.contains(&changes.clone().map(|it| it.body.get_expanded_bytes()).sum()) {
+            return;
+        }
+        let body = merge_changes(changes).expect("the engine has encoded the changes");
+        let (commit_unix_time_us, previous_checksum, _) = deltas[0];
+        let change = ResultChange { handle, row_count, body };
+        let merged_events = [
+            ViewEvent::Skipped { view, previous, version },
+            ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change },
+        ];
+        let [old_bytes, new_bytes] = [&events[start..], &merged_events]
+            .map(|events| events.iter().map(ViewEvent::get_size_bytes).sum::<usize>());
+        if new_bytes <= old_bytes / 2 {
+            self.events.truncate(start);
+            self.events.extend(merged_events);
+            self.size_bytes -= old_bytes - new_bytes;
+            self.added_bytes = self.added_bytes.saturating_sub(old_bytes - new_bytes);
+            self.merged_bytes = new_bytes;
+        }
     }
 }
 
@@ -68,13 +132,19 @@ impl WithheldEvents {
     /// Returns `ViewEvent::Withheld` if the event's view was not withheld before.
     pub fn push_event(&mut self, event: ViewEvent) -> Option<ViewEvent> {
         let view = event.get_view();
-        self.size_bytes += event.get_size_bytes();
         let queue = self.queues.entry(view).or_default();
+        self.size_bytes -= queue.size_bytes;
         queue.size_bytes += event.get_size_bytes();
         if !queue.events.is_empty() {
             queue.added_bytes += event.get_size_bytes();
+            queue.unmerged_bytes += event.get_size_bytes();
         }
         queue.events.push_back(event);
+        // The doubling bounds the work of all merges by a multiple of the queued bytes.
+        if queue.unmerged_bytes > queue.merged_bytes.max(*MERGED_BYTES.start()) {
+            queue.merge_deltas();
+        }
+        self.size_bytes += queue.size_bytes;
         (queue.events.len() == 1).then(|| {
             self.turns.push_back(view);
             ViewEvent::Withheld { view }
@@ -106,8 +176,14 @@ impl WithheldEvents {
     pub fn pop_event(&mut self, chunk_bytes_max: usize) -> Option<(ViewEvent, Option<ViewEvent>)> {
         let view = *self.turns.front()?;
         let queue = self.queues.get_mut(&view).expect("a view with a turn has a queue");
-        let first_event = queue.events.front_mut().expect("no queue is empty");
         self.size_bytes -= queue.size_bytes;
+        let is_last_chunk =
+            queue.sent_chunk_bytes > 0 && queue.events[0].get_size_bytes() <= chunk_bytes_max + size_of::<ViewEvent>();
+        if is_last_chunk {
+            queue.merge_deltas();
+            queue.merged_bytes = 0;
+        }
+        let first_event = queue.events.front_mut().expect("no queue is empty");
         queue.size_bytes -= first_event.get_size_bytes();
         let event = match first_event.get_body_mut().filter(|body| body.get_size_bytes() > chunk_bytes_max) {
             Some(body) => {

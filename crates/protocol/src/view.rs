@@ -147,6 +147,8 @@ pub struct AvailabilityReport {
     pub partition_loads: BTreeMap<PartitionId, usize>,
     /// Asks gateways to open no further standbys, because the engine has no capacity for them.
     pub refuses_standbys: bool,
+    /// The engine cannot keep up, or recently could not. It is no better choice than an engine that lags.
+    pub is_busy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

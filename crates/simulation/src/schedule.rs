@@ -170,6 +170,7 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
         ("lag reloads", engine.reader.lag_reloads.get()),
         ("rewind reloads", engine.reader.rewind_reloads.get()),
         ("moved tenants", engine.moved_tenants.get()),
+        ("resumes from recent deltas", engine.buffered_resumes.get()),
         ("resumes from the log", engine.log_resumes.get()),
         ("suspended subscriptions", gateway.suspensions.get()),
         ("promotions", engine.promotions.get()),

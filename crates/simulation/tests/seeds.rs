@@ -3,7 +3,7 @@
 use livejoin_simulation::{Upstream, run_seed, run_seeds, sum_event_counts};
 
 /// Events that the seeds must reach, so that a change of the product or the schedule cannot silently remove a case.
-const REQUIRED_EVENTS: [&str; 32] = [
+const REQUIRED_EVENTS: [&str; 33] = [
     "adopted bases",
     "answered one-shot queries",
     "duplicate frames",
@@ -31,6 +31,7 @@ const REQUIRED_EVENTS: [&str; 32] = [
     "resets: Rewind",
     "resets: Rewind as a difference",
     "resumed subscriptions",
+    "resumes from recent deltas",
     "resumes from the log",
     "rewind reloads",
     "seeds with a restored backup",

@@ -49,6 +49,8 @@ pub(crate) struct Resources {
     pub buffers: Buffers,
     pub hasher: KeyedHasher,
     pub clock_watchers: ClockWatchers,
+    /// The records at or below this version have waited so long that clients notice it.
+    pub overdue_version: Version,
     pub shared_residency: Rc<SharedResidency>,
     /// Lent to the running circuits, so that an idle one holds no queue memory.
     spare_queues: Vec<Vec<Queue>>,
@@ -63,6 +65,7 @@ impl Resources {
             buffers,
             hasher,
             clock_watchers: ClockWatchers::default(),
+            overdue_version: Version::INITIAL,
             shared_residency: Rc::default(),
             spare_queues,
             created_bindings,

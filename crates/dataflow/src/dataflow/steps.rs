@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use livejoin_data::InputId;
-use livejoin_progress::Frontiers;
+use livejoin_progress::{Frontiers, Version};
 
 use super::Dataflow;
 use crate::collections::{BATCH_LENGTH, Slot};
@@ -56,6 +56,17 @@ impl Dataflow {
             || self.scheduler.has_yielded()
             || self.inputs.has_background_work()
             || !self.discarded_circuits.is_empty()
+    }
+
+    /// Lets an instance whose next record is at or below `version` apply several records as one.
+    pub fn set_overdue_version(&mut self, version: Version) {
+        self.resources.overdue_version = version;
+    }
+
+    /// Returns how many instances with an overdue record wait only for a step, up to `count_max`.
+    pub fn count_overdue_instances(&self, count_max: usize) -> usize {
+        let slots = self.scheduler.iter_yielded().chain(self.scheduler.iter_ready());
+        slots.filter(|&slot| self.instances[slot as usize].has_overdue_record(&self.resources)).take(count_max).count()
     }
 
     /// Returns the tenants that have used more than their first turns, and still have work.

@@ -179,6 +179,10 @@ impl Instance {
         self.evaluation.is_none() && self.progress.is_pending(&self.views)
     }
 
+    pub fn has_overdue_record(&self, resources: &Resources) -> bool {
+        self.is_pending() && self.progress.has_record_through(resources.overdue_version)
+    }
+
     /// Returns the newest version at which the results are known to be exact. It never decreases. Returns `None` for a
     /// plan without inputs, whose results are exact at every version.
     pub fn get_complete_version(&self, frontiers: &impl Frontiers<InputId>) -> Option<Version> {
@@ -296,7 +300,7 @@ impl Instance {
         match task.kind {
             TaskKind::Record => self.costs.add_replay_work(work),
             TaskKind::Hydration => self.costs.add_hydration(work, hydrated_count),
-            TaskKind::Skip { .. } => self.costs.replace_hydrations(work, self.views.iter_live_ids().count()),
+            TaskKind::Skip => self.costs.replace_hydrations(work, self.views.iter_live_ids().count()),
         }
         Ok(())
     }
@@ -335,11 +339,12 @@ impl Instance {
         let mut task = self.progress.choose_task(&self.views, bounds)?;
         let mut update_count = self.select_updates(task, resources);
         if task.kind == TaskKind::Record
-            && self.costs.may_skip(update_count, &self.circuit.program.output.limits)
+            && (task.version <= resources.overdue_version
+                || self.costs.may_skip(update_count, &self.circuit.program.output.limits))
             && let Some((frontier, _)) = bounds.lowest_frontier
-            && let Some(version) = self.find_skip_target(task.version, frontier, resources)
+            && let Some(later_task) = self.find_later_task(task.version, update_count, frontier, resources)
         {
-            task = Task { kind: TaskKind::Skip { previous: self.progress.limit_to_completed(frontier) }, version };
+            task = later_task;
             update_count = self.select_updates(task, resources);
         }
         self.costs.add_replayed_updates(update_count);
@@ -352,7 +357,7 @@ impl Instance {
             }
             TaskKind::Record => {}
             TaskKind::Hydration => self.start_hydration(),
-            TaskKind::Skip { .. } => self.next_restarted_binding = Some(0),
+            TaskKind::Skip => self.next_restarted_binding = Some(0),
         }
         Ok(task)
     }
@@ -362,8 +367,13 @@ impl Instance {
     fn select_updates(&mut self, task: Task, resources: &Resources) -> usize {
         let mut update_count = 0;
         for input in &mut self.circuit.inputs {
-            let updates = resources.arrangements[input.arrangement].history.find_updates(task.version);
-            input.pending = if task.kind == TaskKind::Record { updates } else { updates.end..updates.end };
+            let history = &resources.arrangements[input.arrangement].history;
+            let updates = history.find_updates(task.version);
+            input.pending = match (task.kind, task.gap_start) {
+                (TaskKind::Record, None) => updates,
+                (TaskKind::Record, Some(gap_start)) => history.find_updates(gap_start).end..updates.end,
+                _ => updates.end..updates.end,
+            };
             update_count += (input.pending.end - input.pending.start) as usize;
         }
         update_count

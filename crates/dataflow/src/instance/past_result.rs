@@ -39,7 +39,7 @@ impl Instance {
         };
         let Runner { resources, consolidator, fuel, .. } = runner;
         let mut silent_runner = Runner { resources, consolidator, fuel: *fuel, sink };
-        let task = Task { kind: TaskKind::Hydration, version: Version::INITIAL };
+        let task = Task { kind: TaskKind::Hydration, version: Version::INITIAL, gap_start: None };
         let outcome = self.continue_task(task, &mut silent_runner, |_| false);
         *fuel = silent_runner.fuel;
         let result = match (failure, outcome) {

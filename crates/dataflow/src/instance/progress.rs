@@ -12,18 +12,20 @@ use crate::arrangement::RecordId;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TaskKind {
-    /// Applies one record to the live views.
+    /// Applies one record to the live views, or several as one.
     Record,
     /// Computes first results, or a part of them.
     Hydration,
-    /// Computes all views again, instead of applying the records above `previous`.
-    Skip { previous: Version },
+    /// Computes all views again, instead of applying the records.
+    Skip,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Task {
     pub kind: TaskKind,
     pub version: Version,
+    /// If present, the views have no result between this version and `version`.
+    pub gap_start: Option<Version>,
 }
 
 /// The versions that all inputs of an instance can serve.
@@ -73,6 +75,10 @@ impl Progress {
         self.running_task.is_some() || (self.next_record.is_some() && views.has_started_views())
     }
 
+    pub fn has_record_through(&self, version: Version) -> bool {
+        self.next_record.is_some_and(|record| record.version <= version)
+    }
+
     /// Returns the newest version up to `frontier` at which the results are known to be exact.
     pub fn limit_to_completed(&self, frontier: Version) -> Version {
         if self.is_next_record_incomplete {
@@ -104,9 +110,9 @@ impl Progress {
         let task = match (record_version.filter(|&version| version <= frontier), hydration_version) {
             (Some(version), _) if version <= oldest_version => return Err(Outcome::Invalidated),
             (Some(version), hydration) if self.hydration_surplus >= 0 || hydration.is_none() => {
-                Task { kind: TaskKind::Record, version }
+                Task { kind: TaskKind::Record, version, gap_start: None }
             }
-            (_, Some(version)) => Task { kind: TaskKind::Hydration, version },
+            (_, Some(version)) => Task { kind: TaskKind::Hydration, version, gap_start: None },
             (_, None) => {
                 let versions = record_version.into_iter().chain(views.needs_hydration().then_some(oldest_version));
                 let (version, (_, input)) = versions.min().zip(lowest_frontier).expect("only an input can block");
@@ -142,7 +148,7 @@ impl Progress {
             TaskKind::Hydration if self.next_record.is_some() && work > 0 => {
                 self.hydration_surplus.saturating_add_unsigned(work)
             }
-            TaskKind::Record | TaskKind::Skip { .. } if views.needs_hydration() => {
+            TaskKind::Record | TaskKind::Skip if views.needs_hydration() => {
                 self.hydration_surplus.saturating_sub_unsigned(work.max(1)).max(-(work_max as isize))
             }
             _ => 0,

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::progress::{Task, TaskKind};
+use super::progress::Task;
 use super::views::{View, ViewState, Views};
 use super::{Runner, Sink};
 use crate::bindings::ROOT_SCOPE;
@@ -61,7 +61,7 @@ impl ResultWriter {
                 target.fail_views(failures, *sink);
                 target.circuit.collect_small_garbage(resources);
             }
-            if let Task { kind: TaskKind::Skip { previous }, version } = target.task {
+            if let Task { gap_start: Some(previous), version, .. } = target.task {
                 target.views.iter_live_ids().for_each(|view| sink(view, ViewEvent::Skipped { previous, version }));
             }
             if !target.circuit.get_output().is_empty() {
@@ -144,7 +144,7 @@ impl ResultTarget<'_> {
     pub fn fail_views(&mut self, failures: Vec<(Slot, ViewError)>, sink: &mut Sink<'_>) {
         for (binding, error) in failures {
             // Without this event, a view's last result would count as valid at the versions that its failure has skipped.
-            if let Task { kind: TaskKind::Skip { previous }, version } = self.task
+            if let Task { gap_start: Some(previous), version, .. } = self.task
                 && let Some(view) = self.views.get_view(binding).filter(|view| view.state == ViewState::Live)
             {
                 sink(view.id, ViewEvent::Skipped { previous, version });

@@ -1,5 +1,6 @@
 //! Lets an instance that cannot keep up skip records: it computes its views again at a later version, and emits the
-//! difference from their results. Its lag is therefore bounded by a few hydrations, at any rate of changes.
+//! difference from their results. Its lag is therefore bounded by a few hydrations, at any rate of changes. Where that would cost
+//! more than the replay, an instance that is overdue applies its records as one, which saves their fixed costs and deltas.
 //!
 //! The views have no result at the versions between, and a connection needs one version at which all its views have one.
 //! So all instances on all engines choose their targets by one rule: among the positions within reach, the multiple of
@@ -11,6 +12,7 @@ use std::ops::RangeInclusive;
 use livejoin_progress::Version;
 
 use super::Instance;
+use super::progress::{Task, TaskKind};
 use super::results::ResultTarget;
 use super::views::{View, ViewState};
 use crate::Limits;
@@ -18,6 +20,9 @@ use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, copy_tuple};
+
+/// Reporting a gap to this many views costs about as much as one record.
+const VIEWS_PER_COMBINED_UPDATE: usize = 4;
 
 /// What hydrations and records have cost.
 #[derive(Default)]
@@ -81,16 +86,18 @@ fn choose_target_position(positions: RangeInclusive<u64>) -> u64 {
 }
 
 impl Instance {
-    /// Returns the record to skip to instead of processing the one at `next_version`, if that saves work.
+    /// Returns a task that saves work by replacing the record at `next_version`, which has `next_update_count` updates.
     #[cold]
-    pub(super) fn find_skip_target(
+    pub(super) fn find_later_task(
         &self,
         next_version: Version,
+        next_update_count: usize,
         frontier: Version,
         resources: &Resources,
-    ) -> Option<Version> {
+    ) -> Option<Task> {
         // Gateways decide from the delta of a fork whom it resets, so a fork is never part of a skip.
-        if self.progress.limit_to_completed(frontier).timeline != frontier.timeline {
+        let gap_start = self.progress.limit_to_completed(frontier);
+        if gap_start.timeline != frontier.timeline {
             return None;
         }
         let position = choose_target_position(next_version.position..=frontier.position);
@@ -117,8 +124,17 @@ impl Instance {
             false if self.circuit.may_read_uncounted_rows() => 0,
             false => replay_work_min,
         };
-        let is_cheaper = replay_work >= skip_gain_min * skip_work.max(shared_work_max);
-        (is_cheaper && (target > next_version || update_count >= shared_work_max)).then_some(target)
+        let is_skip_cheaper = self.costs.may_skip(next_update_count, &self.circuit.program.output.limits)
+            && replay_work >= skip_gain_min * skip_work.max(shared_work_max)
+            && (target > next_version || update_count >= shared_work_max);
+        // A gap costs one event per view. A guard reports each commit that empties it, and a tick is applied by itself.
+        let can_combine_records = next_version <= resources.overdue_version
+            && target > next_version
+            && update_count >= view_count / VIEWS_PER_COMBINED_UPDATE
+            && !self.circuit.program.is_guard.get()
+            && !self.circuit.reads_clock();
+        let kind = if is_skip_cheaper { TaskKind::Skip } else { can_combine_records.then_some(TaskKind::Record)? };
+        Some(Task { kind, version: target, gap_start: Some(gap_start) })
     }
 }
 

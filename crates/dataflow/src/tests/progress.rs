@@ -47,6 +47,17 @@ fn emit_nothing_while_one_frontier_is_withheld() {
 }
 
 #[test]
+fn apply_overdue_records_as_one() {
+    let mut fixture = create_fixture();
+    let joined = fixture.subscribe("assignees", "team=1 project=1");
+    commit_while_users_lag(&mut fixture, 200);
+    fixture.dataflow.set_overdue_version(get_record_version(200));
+    fixture.commit("");
+    assert!(fixture.subscriptions[&joined].deltas.len() <= 8, "a gap ends at each power of two at most once");
+    assert_eq!(fixture.format_result(joined), "1 name199");
+}
+
+#[test]
 fn store_pending_updates_once_for_any_number_of_views() {
     let measure_pending_bytes = |view_count: usize| {
         let mut fixture = create_fixture();

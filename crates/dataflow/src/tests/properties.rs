@@ -260,6 +260,25 @@ fn match_the_reference_with_narrow_rows_before_and_after_a_deploy() {
 }
 
 #[test]
+fn match_the_reference_while_overdue_records_are_combined() {
+    let application = compile_application(include_str!("queries.sql"));
+    let mut skip_count = 0;
+    for (query, query_number) in application.list_queries().iter().zip(0..) {
+        for seed in (0..get_seed_count().div_ceil(2)).map(|seed| seed * 1000 + query_number) {
+            println!("seed {seed}, query {}", query.name);
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let mut fixture = Fixture::new(application.clone(), Limits::default());
+            fixture.dataflow.set_overdue_version(livejoin_progress::Version::new(u32::MAX, u64::MAX));
+            fixture.database.commit(&generate_record(80, rng));
+            let is_stored = rng.random_bool(0.7);
+            continue_schedule(&mut fixture, &[&query.name], is_stored, rng);
+            skip_count += fixture.skip_count;
+        }
+    }
+    assert!(skip_count > 100, "{skip_count} skips");
+}
+
+#[test]
 fn match_the_reference_while_views_change_lanes_skip_records_and_suspend_reads() {
     let application = compile_application(include_str!("queries.sql"));
     let (mut move_count, mut skip_count) = (0, 0);

@@ -636,9 +636,11 @@ mod tests {
         let application = Arc::new(Application::compile(&source, None).unwrap());
         let input = application.list_queries()[0].get_inputs(PartitionId(0))[0];
         let mut dataflow = Dataflow::new(application, [0; 16], Limits::default());
-        let (key, row) = (encode_key([1_i64.into()]), encode_row([1_i64.into()]));
         let mut rows = Vec::new();
-        append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
+        for id in 0..1000_i64 {
+            let (key, row) = (encode_key([id.into()]), encode_row([id.into()]));
+            append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
+        }
 
         let disk = MemoryDisk::default();
         let store = Store::new(Box::new(disk.clone()), StoreConfig { sorted_bytes_max: 1, ..StoreConfig::default() });

@@ -3,7 +3,7 @@
 use livejoin_cluster::Priority;
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::{Frontiers, Version};
-use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ViewEvent};
+use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 
 use super::FetchContext;
 use super::answer::{Answer, SlicedAnswer, send_answer};
@@ -182,6 +182,10 @@ impl<'a, 'context> Attempt<'a, 'context> {
             let delta = self.context.replica.dataflow.get_empty_delta(current.view);
             return self.send_delta(current, FetchKind::Resumed, &delta);
         }
+        if let Some(change) = resume.as_ref().and_then(|resume| resume.merge_recent_deltas(self.context.replica)) {
+            self.context.metrics.buffered_resumes.inc();
+            return self.send_change(current, FetchKind::Resumed, change);
+        }
         // Computing an answer consumes the past result, so any answer that may have rows waits for its turns first.
         let Some(slice_count) = self.take_turns(current) else { return };
         let fetch = self.table.get_fetch_mut(self.id);
@@ -256,8 +260,12 @@ impl<'a, 'context> Attempt<'a, 'context> {
         self.table.become_reading_past_result(self.id);
     }
 
-    fn send_delta(&mut self, CurrentView { plan, view, version }: CurrentView, kind: FetchKind, delta: &Delta) {
-        let change = self.context.replica.views.get_query(plan.fingerprint).encode_change(delta);
+    fn send_delta(&mut self, current: CurrentView, kind: FetchKind, delta: &Delta) {
+        let change = self.context.replica.views.get_query(current.plan.fingerprint).encode_change(delta);
+        self.send_change(current, kind, change);
+    }
+
+    fn send_change(&mut self, CurrentView { view, version, .. }: CurrentView, kind: FetchKind, change: ResultChange) {
         send_answer(self.context, self.table.get_fetch(self.id), Answer { view, version, kind, change });
         self.table.remove_fetch(self.id);
     }

@@ -3,15 +3,21 @@
 //! A resume point is a handle and a version. The engine recomputes the view at the part of that version that survives
 //! all rewinds, and honors the resume only if the checksum equals the handle's. So a difference is never applied to
 //! other rows than it was computed from, whatever happened to the log, and a subscription is reset after a rewind
-//! exactly when it showed a discarded change.
+//! exactly when it showed a discarded change. A recent resume point needs no evaluation: the view's deltas since then
+//! start from its checksum.
 
 use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
+use livejoin_protocol::change::merge_changes;
+use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
 use super::state::PendingFetch;
 use crate::past_results::{PastResult, PastTables};
+use crate::recent_events::RecentEvent;
 use crate::replica::Replica;
+
+/// Recent deltas answer a resume if they have at most one part in this many of a slice. Like deltas, they wait for no turn.
+const MERGED_BYTES_DIVISOR: usize = 16;
 
 /// What a resume keeps between its attempts.
 #[derive(Default)]
@@ -79,6 +85,28 @@ impl Resume {
     pub fn is_unchanged(&self, replica: &mut Replica) -> bool {
         self.resume_version == Version::new(self.version.timeline, self.position)
             && self.handle == self.get_current_handle(replica)
+    }
+
+    /// Returns the view's merged deltas since the resume point, if it has survived and they are small and still buffered.
+    pub fn merge_recent_deltas(&self, replica: &Replica) -> Option<ResultChange> {
+        if self.resume_version != Version::new(self.version.timeline, self.position) {
+            return None;
+        }
+        let events = replica.views.list_events_after(self.view, self.resume_version)?;
+        let deltas = events.into_iter().filter_map(|(_, event)| match event {
+            RecentEvent::Delta { previous_checksum, change, .. } => Some((*previous_checksum, change)),
+            RecentEvent::Skipped { .. } | RecentEvent::Emptied => None,
+        });
+        let (checksums, changes): (Vec<u64>, Vec<&ResultChange>) = deltas.unzip();
+        let newest_change = *changes.last()?;
+        let expanded_bytes: usize = changes.iter().map(|change| change.body.get_expanded_bytes()).sum();
+        if self.handle != (Handle { checksum: checksums[0], ..newest_change.handle })
+            || expanded_bytes > replica.dataflow.get_limits().get_slice_bytes_max() / MERGED_BYTES_DIVISOR
+        {
+            return None;
+        }
+        let body = merge_changes(changes.into_iter()).expect("the engine has encoded the changes");
+        Some(ResultChange { body, ..*newest_change })
     }
 
     /// A reset has no difference.

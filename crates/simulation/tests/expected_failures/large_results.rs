@@ -48,7 +48,6 @@ fn deliver_in_time_while_another_tab_opens_the_same_large_view() {
 }
 
 #[test]
-#[should_panic(expected = "N651: a first result does not arrive while its deltas exceed the link")]
 fn answer_a_large_view_whose_deltas_exceed_the_link() {
     let simulation = &mut start_with_large_results();
     let client = Client::open_view(simulation, SMALL_VIEW);
@@ -64,7 +63,6 @@ fn answer_a_large_view_whose_deltas_exceed_the_link() {
 }
 
 #[test]
-#[should_panic(expected = "N655: the deltas behind a sent answer delay other large results")]
 fn answer_another_tenant_after_a_first_result_with_a_burst_of_deltas() {
     let simulation = &mut start_with_large_results();
     Client::open_view(simulation, LARGE_VIEW);

@@ -124,9 +124,10 @@ impl Router {
             previous.is_none() || find_availability(previous.as_ref(), *key) != find_availability(Some(&report), *key)
         };
         let keys: Vec<RouteKey> = self.routes.keys().copied().filter(has_changed).collect();
+        let has_load_changed = previous.is_some_and(|previous| previous.is_busy) != report.is_busy;
         self.reports.insert(address.clone(), report);
         self.update_impaired_queries();
-        if self.spreads.update_engine_counts(self.reports.values()) {
+        if self.spreads.update_engine_counts(self.reports.values()) || has_load_changed {
             return self.invalidate_routes();
         }
         for key in keys {
@@ -231,7 +232,12 @@ impl Router {
         }
         let get_availability = |address: &Address| find_availability(self.reports.get(address), key);
         let replicas = self.placement.get_replicas(key.partition).map(|member| &member.address);
-        let preferred = replicas.clone().min_by_key(|address| self.get_health(address));
+        // Engines that are all overloaded lag in turns, and each move would add to their work.
+        let get_rank = |&(index, address): &(usize, &Address)| {
+            let is_busy = index > 0 && self.reports.get(address).is_some_and(|report| report.is_busy);
+            self.get_health(address).max(if is_busy { Health::Lagging } else { Health::Healthy })
+        };
+        let preferred = replicas.clone().enumerate().min_by_key(get_rank).map(|(_, address)| address);
         let health = preferred.map_or(Health::Down, |address| self.get_health(address));
         let is_available = preferred.is_some_and(|it| get_availability(it) < Availability::Unavailable);
         if health < Health::Down && is_available {
@@ -294,6 +300,22 @@ mod tests {
         let replicas: Vec<_> = router.placement.get_replicas(PARTITION).cloned().collect();
         let mut addresses = replicas.iter().chain(members.iter().filter(|it| !replicas.contains(it)));
         (router, [(); 3].map(|()| addresses.next().unwrap().address.clone()))
+    }
+
+    #[test]
+    fn leave_a_lagging_engine_for_a_busy_one_only_once_it_has_stalled() {
+        let (mut router, [first, second, _]) = create_router();
+        let partitions = BTreeMap::from([(PARTITION, Availability::Current)]);
+        let routes =
+            [(Health::Lagging, false), (Health::Lagging, true), (Health::Stalled, true)].map(|(health, is_busy)| {
+                router.set_health(&first, health, Instant::now());
+                router.set_report(
+                    &second,
+                    AvailabilityReport { partitions: partitions.clone(), is_busy, ..Default::default() },
+                );
+                router.get_route(&VIEW).unwrap().clone()
+            });
+        assert_eq!(routes, [second.clone(), first, second]);
     }
 
     fn report_availability(router: &mut Router, address: &Address, availability: Availability) {
