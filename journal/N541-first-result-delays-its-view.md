@@ -11,10 +11,9 @@ for nobody, and the first tab was late for 23 s.
 
 **Rejected.** Letting later subscriptions join the cancelled fetch: a connection that has advanced cannot.
 
-**Still open.** The deltas still wait for a first result that is not cancelled. To let them pass, the gateway would have to buffer them for an answer that it
-cannot merge them into yet. That was not tried.
+A result that is not cancelled is [sent beside the view's events](large-bodies.md).
 
-**Tests.** `cancel_the_abandoned_fetch_of_a_view_that_stays_open` in `crates/gateway`; `send_no_more_of_a_cancelled_answer` in `crates/engine`; the expected failure
+**Tests.** `cancel_the_abandoned_fetch_of_a_view_that_stays_open` in `crates/gateway`; `send_no_more_of_a_cancelled_answer` in `crates/engine`;
 `deliver_in_time_while_another_tab_opens_the_same_large_view` in `crates/simulation`.
 
 **Cost.** The link protocol has one more message, and an engine keeps 24 more bytes per view and gateway.

@@ -16,5 +16,5 @@ An earlier run on overloaded cores, in which the link carried only 20 Mbit/s, ha
 **Cost.** A tab without another view now receives that backlog instead of one difference, so it catches up later. Other large results on the link wait until the backlog is below 4 MiB
 ([N655](N655-burst-behind-an-answer.md)).
 
-**Still open.** If the deltas exceed the link, or 256 MiB of them accumulate during the answer, the result still restarts. A full fix lets the gateway keep the answer and
-fetch the difference from it; it has not been attempted. Expected failure: `answer_a_large_view_whose_deltas_exceed_the_link` in `crates/simulation`.
+If the deltas exceeded the link, the result still restarted. They are now [merged while they wait](large-bodies.md), which `answer_a_large_view_whose_deltas_exceed_the_link`
+in `crates/simulation` tests.

@@ -8,7 +8,6 @@ first result of 1 MB took 37 s. Before that fix, they took 8 and 9 s.
 **Cause.** Up to 256 MiB of deltas queue behind an answer, and a link takes no large result until they are below 4 MiB. Since the fix of
 [N651](N651-backlog-behind-a-first-result.md), further large deltas do not end that backlog either, unless it grows.
 
-**State.** Open; no fix has been attempted. Closing the view after its answer would bring back the hang of N651. The gateway must first be able to keep an answer
-and fetch the difference from it.
+**Fix.** The deltas are [merged while they wait](large-bodies.md).
 
-**Test.** The expected failure `answer_another_tenant_after_a_first_result_with_a_burst_of_deltas` in `crates/simulation`.
+**Test.** `answer_another_tenant_after_a_first_result_with_a_burst_of_deltas` in `crates/simulation`.

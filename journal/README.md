@@ -74,6 +74,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
 - [One mechanism for resumes](resumes-with-as-of.md)
+- [Large bodies beside small deltas](large-bodies.md)
 - [Standby views](standby-views.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
@@ -467,7 +468,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N520 | fixed | [a refused deploy cancelled the one before it](N520-refused-deploy-cancels-another.md) |
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |
 | N540 | fixed | [a tab that did not read kept a shared view on a lagging engine](N540-unsent-answer-pins-a-view.md) |
-| N541 | **partly fixed** | [opening a large view delays the tabs that already have it](N541-first-result-delays-its-view.md) |
+| N541 | fixed | [opening a large view delays the tabs that already have it](N541-first-result-delays-its-view.md) |
 | N542 | fixed | [a gateway could not open a link over a round trip of more than 200 ms](N542-no-link-over-a-long-round-trip.md) |
 | N543 | fixed | [pacing hid the slow link of one engine](N543-pacing-hides-a-slow-link.md) |
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
@@ -476,9 +477,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N547 | fixed | [a connection that waited for a new subscription was not `stale`](N547-unreported-wait-for-a-subscription.md) |
 | N548 | fixed | [a tab that did not read missed a revocation after a deploy or an engine restart](N548-blocked-tab-misses-a-revocation.md) |
 | N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
-| N651 | **partly fixed** | [the deltas behind a very large first result discarded it](N651-backlog-behind-a-first-result.md) |
+| N651 | fixed | [the deltas behind a very large first result discarded it](N651-backlog-behind-a-first-result.md) |
 | N652 | fixed | [a transfer of over a minute alternated between the replicas](N652-slow-transfer-restarts-every-minute.md) |
-| N655 | **open** | [a burst of deltas during a first result is sent whole](N655-burst-behind-an-answer.md) |
+| N655 | fixed | [a burst of deltas during a first result is sent whole](N655-burst-behind-an-answer.md) |
 | N720 | fixed | [the delta behind a slow first result moved its view](N720-delta-behind-a-slow-answer.md) |
 | N721 | fixed | [a tab that did not read missed that a rewind had discarded its access](N721-blocked-tab-misses-a-rewound-grant.md) |
 | N722 | fixed | [a first result can be older than a second `fetchRows` answer](N722-first-result-below-a-second-answer.md) |

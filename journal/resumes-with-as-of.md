@@ -9,6 +9,8 @@ reads, retired bases, and a second scheduler. Newer resumes ran in the live data
 - **A history** (`crates/store/src/history.rs`) is an old base, or rows from the log, below runs with every later version of each row. A read names its `as_of`. Memory holds
   32 bytes per change. One load per input serves all waiting positions. Without a usable disk, the same store runs on files in memory.
 - **An evaluation** is an instance of the live dataflow. For each input it reads the history in memory if that has the position, and otherwise a private arrangement.
+- **A recent resume** needs neither: the view's deltas in the ring buffer are merged if the first one starts from the handle's checksum, no fork has discarded the version, and they have at most 16 KiB.
+  The seeds must reach that case. Its gain is not measured.
 - **Admission** measures bytes. A reservation doubles as its evaluation grows, and is granted only if as many bytes stay free. One evaluation needs none.
 
 | Option | Outcome |
@@ -28,8 +30,6 @@ when `resume_bytes_max` is set. `log_reads` counts inputs, so the bound of `serv
 
 ## Next steps
 
-1. The ring buffer of `recent_events.rs` serves only promotions. To answer a resume, move the gateway's `merge.rs` to `protocol`, and merge the deltas from the one whose
-   `previous_checksum` is the handle's. That is exact only for a version that no fork has discarded.
-2. [N151](N151-resume-across-a-copy.md) remains: the applications from before a copy are only in memory. The stored schema should name the table that a copy replaced.
-3. Deploys that build beside the old state (O1, N522, N780, the load of N761) are not started. For N522 the source must publish the staged table before the switch.
-4. Repeat the real-process cases of N682 and N961 at a budget of 512 MiB, and test a resume on a full disk.
+1. [N151](N151-resume-across-a-copy.md) remains: the applications from before a copy are only in memory. The stored schema should name the table that a copy replaced.
+2. Deploys that build beside the old state (O1, N522, N780, the load of N761) are not started. For N522 the source must publish the staged table before the switch.
+3. Repeat the real-process cases of N682 and N961 at a budget of 512 MiB, and test a resume on a full disk.

@@ -557,6 +557,9 @@ impl Node for Engine {
         }
         self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);
+        for (link, fetch) in self.gateways.take_continued_fetches() {
+            self.fetches.add_fetch(&mut self.gateways, self.replica.as_mut(), link, fetch, now);
+        }
         if self.gateways.links.values().any(|link| link.demand.is_advance_promised()) {
             self.reader.await_next_record(environment);
         }

@@ -10,14 +10,16 @@
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::Frontier;
+use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::{PendingProbes, ProbeRelay, WriterStatus};
 use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
 use livejoin_protocol::view::{
-    AvailabilityReport, Batch, BatchPart, EndCause, HEARTBEAT_INTERVAL, LogContext, ViewEvent, ViewId, ViewResponse,
+    AvailabilityReport, Batch, BatchPart, EndCause, Fetch, HEARTBEAT_INTERVAL, LogContext, ResultChange, ViewEvent,
+    ViewId, ViewResponse,
 };
 use rustc_hash::FxHashMap;
 
+use crate::detached_results::DetachedResults;
 use crate::fetches::FetchId;
 use crate::frontier::PublishedFrontier;
 use crate::frontier_demand::FrontierDemand;
@@ -96,6 +98,9 @@ pub(crate) struct GatewayLink {
     oversized_result_bytes: usize,
     pub window: SendWindow,
     withheld: WithheldEvents,
+    detached: DetachedResults,
+    /// The bytes that `detached` has sent minus those of `withheld`, while both had some.
+    detached_surplus_bytes: isize,
     pub demand: FrontierDemand,
     pub probes: PendingProbes,
     is_batch_urgent: bool,
@@ -106,15 +111,17 @@ pub(crate) struct GatewayLink {
 }
 
 impl GatewayLink {
-    fn new(window: SendWindow) -> Self {
+    fn new(slice_bytes_max: usize) -> Self {
         Self {
             views: FxHashMap::default(),
             events: Vec::new(),
             event_bytes: 0,
             windowed_bytes: 0,
             oversized_result_bytes: 0,
-            window,
-            withheld: WithheldEvents::default(),
+            window: SendWindow::new(slice_bytes_max.div_ceil(CHUNK_TO_WINDOW_RATIO)),
+            withheld: WithheldEvents::new(slice_bytes_max),
+            detached: DetachedResults::default(),
+            detached_surplus_bytes: 0,
             demand: FrontierDemand::default(),
             probes: PendingProbes::default(),
             is_batch_urgent: false,
@@ -131,7 +138,7 @@ impl GatewayLink {
     /// Adds an event of any size but that of a large change.
     pub fn add_event(&mut self, event: ViewEvent) {
         match &event {
-            ViewEvent::Ended { view, .. } => self.withheld.remove_view(*view),
+            ViewEvent::Ended { view, .. } => self.discard_transfers(*view),
             _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event),
             _ => {}
         }
@@ -141,6 +148,32 @@ impl GatewayLink {
             _ => self.is_batch_urgent = true,
         }
         self.push_event(event);
+    }
+
+    fn discard_transfers(&mut self, view: ViewId) {
+        self.withheld.remove_view(view);
+        self.detached.remove_view(view);
+    }
+
+    fn get_transfer_bytes(&self) -> usize {
+        self.withheld.get_size_bytes() + self.detached.get_size_bytes()
+    }
+
+    /// Moves a withheld event or a chunk of a detached result into the next batch. Both kinds get the same bytes.
+    fn release_event(&mut self, chunk_bytes: usize) {
+        let previous_bytes = self.event_bytes as isize;
+        if (self.detached_surplus_bytes < 0 || self.withheld.get_size_bytes() == 0)
+            && let Some(event) = self.detached.pop_event(chunk_bytes)
+        {
+            self.push_event(event);
+            self.detached_surplus_bytes += self.event_bytes as isize - previous_bytes;
+        } else if let Some((event, release)) = self.withheld.pop_event(chunk_bytes) {
+            std::iter::once(event).chain(release).for_each(|event| self.push_event(event));
+            self.detached_surplus_bytes -= self.event_bytes as isize - previous_bytes;
+        }
+        if self.withheld.get_size_bytes() == 0 || self.detached.get_size_bytes() == 0 {
+            self.detached_surplus_bytes = 0;
+        }
     }
 
     fn push_event(&mut self, event: ViewEvent) {
@@ -158,7 +191,7 @@ impl GatewayLink {
     /// could follow at once. The batch's results do not reduce their share, so that a backlog of results cannot starve them.
     fn release_events(&mut self, environment: &dyn Environment, id: LinkId, chunk_bytes_max: usize) -> bool {
         let free_bytes = self.window.get_free_bytes().min(BATCH_CHUNK_COUNT_MAX * chunk_bytes_max);
-        if self.withheld.get_size_bytes() == 0 {
+        if self.get_transfer_bytes() == 0 {
             return std::mem::take(&mut self.oversized_result_bytes) > 0;
         }
         if free_bytes == 0 || environment.get_queued_bytes(id) > chunk_bytes_max {
@@ -166,17 +199,15 @@ impl GatewayLink {
         }
         let chunk_bytes = free_bytes.clamp(chunk_bytes_max.div_ceil(CHUNK_RATIO_MAX), chunk_bytes_max);
         let previous_bytes = self.event_bytes;
-        while self.event_bytes < previous_bytes + free_bytes
-            && let Some((event, release)) = self.withheld.pop_event(chunk_bytes)
-        {
-            std::iter::once(event).chain(release).for_each(|event| self.push_event(event));
+        while self.event_bytes < previous_bytes + free_bytes && self.get_transfer_bytes() > 0 {
+            self.release_event(chunk_bytes);
         }
         let released_bytes = self.event_bytes - previous_bytes;
         let had_oversized_result = self.oversized_result_bytes > 0;
         self.oversized_result_bytes = self.oversized_result_bytes.saturating_sub(released_bytes);
         self.windowed_bytes += released_bytes;
         self.is_batch_urgent = true;
-        had_oversized_result || self.withheld.get_size_bytes() > 0
+        had_oversized_result || self.get_transfer_bytes() > 0
     }
 
     /// Makes the link get the log's context again, before its next batch.
@@ -244,8 +275,7 @@ impl Gateways {
     }
 
     pub fn get_or_insert_link(&mut self, id: LinkId) -> &mut GatewayLink {
-        let window_bytes_min = self.slice_bytes_max.div_ceil(CHUNK_TO_WINDOW_RATIO);
-        self.links.entry(id).or_insert_with(|| GatewayLink::new(SendWindow::new(window_bytes_min)))
+        self.links.entry(id).or_insert_with(|| GatewayLink::new(self.slice_bytes_max))
     }
 
     /// Opens the view on its link if necessary, and awaits the answer to `request_id`.
@@ -269,7 +299,10 @@ impl Gateways {
         let Some(link_view) = link.views.get_mut(&subscriber.view) else { return };
         match link_view.remove_request(request_id) {
             Some(id) => self.cancelled_fetches.push(id),
-            None => link.withheld.cancel_answer(subscriber.view, request_id),
+            None => {
+                link.withheld.cancel_answer(subscriber.view, request_id);
+                link.detached.cancel_fetch(request_id);
+            }
         }
     }
 
@@ -284,7 +317,7 @@ impl Gateways {
     /// Cancels the fetches and withheld events of `subscriber`. Returns its view in the dataflow, which still lists it.
     pub fn close_view(&mut self, subscriber: Subscriber) -> Option<livejoin_dataflow::ViewId> {
         let link = self.links.get_mut(&subscriber.link)?;
-        link.withheld.remove_view(subscriber.view);
+        link.discard_transfers(subscriber.view);
         let link_view = link.views.remove(&subscriber.view)?;
         self.cancelled_fetches.extend(link_view.awaited_fetches.iter().map(|fetch| fetch.id));
         link_view.view
@@ -293,7 +326,7 @@ impl Gateways {
     /// Like `close_view`, but the view stays open as a standby.
     pub fn demote_view(&mut self, subscriber: Subscriber) -> Option<livejoin_dataflow::ViewId> {
         let link = self.links.get_mut(&subscriber.link)?;
-        link.withheld.remove_view(subscriber.view);
+        link.discard_transfers(subscriber.view);
         let link_view = link.views.get_mut(&subscriber.view)?;
         link_view.is_standby = true;
         self.cancelled_fetches.extend(std::mem::take(&mut link_view.awaited_fetches).iter().map(|fetch| fetch.id));
@@ -338,7 +371,7 @@ impl Gateways {
         let is_large = event_bytes > self.slice_bytes_max;
         let is_result = matches!(event, ViewEvent::Fetched { .. });
         // Beside other withheld events, the result's view would get only a share of the link.
-        if is_result && !is_large && link.window.is_oversized(event_bytes) && link.withheld.get_size_bytes() == 0 {
+        if is_result && !is_large && link.window.is_oversized(event_bytes) && link.get_transfer_bytes() == 0 {
             link.oversized_result_bytes = event_bytes;
             return link.withhold_event(event);
         }
@@ -373,11 +406,29 @@ impl Gateways {
         }
     }
 
+    pub fn can_detach_result(&self, change: &ResultChange) -> bool {
+        (self.slice_bytes_max..EVENT_BYTES_MAX).contains(&change.body.get_size_bytes())
+    }
+
+    /// Sends `change`, the whole result for `fetch` at `version`, beside the events of its view.
+    pub fn add_detached_result(&mut self, id: LinkId, fetch: &Fetch, version: Version, change: ResultChange) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.views.get_mut(&fetch.view).and_then(|link_view| link_view.remove_request(fetch.request_id)).is_some() {
+            link.detached.add_result(fetch.clone(), version, change);
+        }
+    }
+
+    /// Returns the fetches whose detached result `send_batches` has sent. They must be added again at once.
+    pub fn take_continued_fetches(&mut self) -> Vec<(LinkId, Fetch)> {
+        let links = self.links.iter_mut();
+        links.flat_map(|(&id, link)| link.detached.take_continuations().into_iter().map(move |it| (id, it))).collect()
+    }
+
     /// Returns whether `link` takes another result within its bounds.
     pub fn has_room(&self, environment: &dyn Environment, id: LinkId, is_result_large: bool) -> bool {
         self.links.get(&id).is_none_or(|link| {
             environment.get_queued_bytes(id) + link.event_bytes < RESULT_BACKLOG_BYTES_MAX
-                && (!is_result_large || link.withheld.get_size_bytes() < LARGE_RESULT_WITHHELD_BYTES_MAX)
+                && (!is_result_large || link.get_transfer_bytes() < LARGE_RESULT_WITHHELD_BYTES_MAX)
         })
     }
 
@@ -473,9 +524,8 @@ impl Gateways {
 mod tests {
     use std::collections::BTreeSet;
 
-    use livejoin_progress::Version;
     use livejoin_protocol::change::ChangeBody;
-    use livejoin_protocol::view::{FetchKind, Handle, ResultChange};
+    use livejoin_protocol::view::{FetchKind, Handle};
     use livejoin_protocol::{Address, Message};
 
     use super::*;

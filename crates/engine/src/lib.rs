@@ -8,6 +8,7 @@ mod availability;
 mod backlog;
 mod bases;
 mod delays;
+mod detached_results;
 mod encoding;
 mod engine;
 mod fetches;

@@ -179,6 +179,10 @@ impl Views {
         self.hydration_events.drain(..)
     }
 
+    pub fn is_receiving_deltas(&self, id: ViewId, subscriber: Subscriber) -> bool {
+        self.views[id.0 as usize].as_ref().is_some_and(|view| view.subscribers.contains(&(subscriber, true)))
+    }
+
     pub fn set_receives_deltas(&mut self, id: ViewId, subscriber: Subscriber, receives_deltas: bool) {
         let subscribers = self.views[id.0 as usize].iter_mut().flat_map(|view| &mut view.subscribers);
         subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|entry| entry.1 = receives_deltas);

@@ -8,15 +8,14 @@
 //! and not its rate of changes. The view then has a gap, as after a skip.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use livejoin_protocol::change::merge_changes;
 use livejoin_protocol::view::{ResultChange, ViewEvent, ViewId};
 use rustc_hash::FxHashMap;
 
-/// Smaller deltas are not worth a gap, and larger ones would take too long to merge.
-const MERGED_BYTES: RangeInclusive<usize> = (256 << 10)..=(16 << 20);
+/// More deltas would take too long to merge.
+const MERGED_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 struct ViewQueue {
@@ -41,7 +40,7 @@ impl ViewQueue {
     }
 
     /// Replaces the last deltas by a gap and their merge. The first event stays, since a part of it may have been sent.
-    fn merge_deltas(&mut self) {
+    fn merge_deltas(&mut self, merged_bytes_min: usize) {
         (self.merged_bytes, self.unmerged_bytes) = (self.merged_bytes + self.unmerged_bytes, 0);
         let events = self.events.make_contiguous();
         let Some(&ViewEvent::Delta { view, version, change: ResultChange { handle, row_count, .. }, .. }) =
@@ -72,7 +71,8 @@ impl ViewQueue {
             _ => None,
         }));
         let changes = deltas.iter().map(|(_, _, change)| *change);
-        if deltas.len() < 2 || !MERGED_BYTES.contains(&changes.clone().map(|it| it.body.get_expanded_bytes()).sum()) {
+        let expanded_bytes: usize = changes.clone().map(|change| change.body.get_expanded_bytes()).sum();
+        if deltas.len() < 2 || !(merged_bytes_min..=MERGED_BYTES_MAX).contains(&expanded_bytes) {
             return;
         }
         let body = merge_changes(changes).expect("the engine has encoded the changes");
@@ -102,9 +102,15 @@ pub(crate) struct WithheldEvents {
     /// The bytes that have been sent in the current turn.
     turn_bytes: usize,
     size_bytes: usize,
+    /// Smaller deltas are not worth a gap.
+    merged_bytes_min: usize,
 }
 
 impl WithheldEvents {
+    pub fn new(merged_bytes_min: usize) -> Self {
+        Self { merged_bytes_min, ..Self::default() }
+    }
+
     pub fn is_view_withheld(&self, view: ViewId) -> bool {
         self.queues.contains_key(&view)
     }
@@ -141,8 +147,8 @@ impl WithheldEvents {
         }
         queue.events.push_back(event);
         // The doubling bounds the work of all merges by a multiple of the queued bytes.
-        if queue.unmerged_bytes > queue.merged_bytes.max(*MERGED_BYTES.start()) {
-            queue.merge_deltas();
+        if queue.unmerged_bytes > queue.merged_bytes.max(self.merged_bytes_min) {
+            queue.merge_deltas(self.merged_bytes_min);
         }
         self.size_bytes += queue.size_bytes;
         (queue.events.len() == 1).then(|| {
@@ -180,7 +186,7 @@ impl WithheldEvents {
         let is_last_chunk =
             queue.sent_chunk_bytes > 0 && queue.events[0].get_size_bytes() <= chunk_bytes_max + size_of::<ViewEvent>();
         if is_last_chunk {
-            queue.merge_deltas();
+            queue.merge_deltas(self.merged_bytes_min);
             queue.merged_bytes = 0;
         }
         let first_event = queue.events.front_mut().expect("no queue is empty");

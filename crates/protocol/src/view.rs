@@ -233,6 +233,11 @@ pub enum ViewEvent {
     StandbyOpened { view: ViewId, lane: Lane, version: Version },
     /// The view's events above the version of the promotion follow.
     Promoted { view: ViewId, request_id: u64 },
+    /// The part at `offset` of the body of a `DetachedResult`.
+    DetachedChunk { view: ViewId, request_id: u64, offset: u32, bytes: Bytes },
+    /// A whole result for a fetch without `resume`, whose body holds the last part, at `offset`. It is outside the order of the
+    /// view's events. The `Fetched` of that fetch is then the answer to a resume from this result.
+    DetachedResult { view: ViewId, request_id: u64, offset: u32, change: ResultChange },
 }
 
 impl ViewEvent {
@@ -246,6 +251,8 @@ impl ViewEvent {
         | Self::Ended { view, .. }
         | Self::Withheld { view }
         | Self::Chunk { view, .. }
+        | Self::DetachedChunk { view, .. }
+        | Self::DetachedResult { view, .. }
         | Self::Released { view }) = self;
         *view
     }
@@ -259,8 +266,10 @@ impl ViewEvent {
 
     pub fn get_size_bytes(&self) -> usize {
         let payload_bytes = match self {
-            Self::Delta { change, .. } | Self::Fetched { change, .. } => change.body.get_size_bytes(),
-            Self::Chunk { bytes, .. } => bytes.len(),
+            Self::Delta { change, .. } | Self::Fetched { change, .. } | Self::DetachedResult { change, .. } => {
+                change.body.get_size_bytes()
+            }
+            Self::Chunk { bytes, .. } | Self::DetachedChunk { bytes, .. } => bytes.len(),
             _ => 0,
         };
         size_of::<Self>() + payload_bytes

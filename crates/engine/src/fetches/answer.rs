@@ -63,6 +63,12 @@ pub(super) fn send_answer(context: &mut FetchContext<'_>, fetch: &PendingFetch, 
         FetchKind::Reset(_) => metrics.resets.inc(),
     };
     replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
+    if kind == FetchKind::Initial
+        && gateways.can_detach_result(&change)
+        && replica.views.is_receiving_deltas(view, fetch.subscriber)
+    {
+        return gateways.add_detached_result(fetch.subscriber.link, &fetch.request, version, change);
+    }
     replica.views.set_receives_deltas(view, fetch.subscriber, true);
     let lane = replica.dataflow.get_view_lane(view);
     let Fetch { view, request_id, .. } = fetch.request;

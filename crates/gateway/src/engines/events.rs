@@ -7,12 +7,13 @@
 use std::time::Instant;
 
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, ResetReason, ViewEvent};
+use livejoin_protocol::change::merge_changes;
+use livejoin_protocol::view::{EndCause, FetchKind, ResetReason, ResultChange, ViewEvent};
 
 use super::LinkKey;
 use super::cursors::{Failure, ViewReaders};
 use super::links::WithheldView;
-use super::views::{Delta, Gap, Head};
+use super::views::{Delta, DetachedResult, Gap, Head};
 use crate::ClientError;
 
 enum EventError {
@@ -81,6 +82,12 @@ fn apply_event(
             if context.views[*key].get_head().is_some_and(|head| head.checksum != checksum || version < head.version) {
                 return Err(EventError::BrokenChain { version });
             }
+            let (kind, change) = match context.views.find_fetch_mut(*key, request_id) {
+                Some(fetch) if fetch.request.resume.is_none() && kind != FetchKind::Initial => {
+                    (FetchKind::Initial, complete_detached_result(fetch.detached.take(), kind, change)?)
+                }
+                _ => (kind, change),
+            };
             context.views.get_opening_mut(*key).become_live(context.links, Head { version, checksum }, lane);
             readers.attach_cursors(request_id, version, kind, change);
         }
@@ -94,6 +101,18 @@ fn apply_event(
             let result = chunks.append_chunk(id, offset as usize, body_bytes as usize, &bytes, now);
             result.map_err(|_| EventError::BrokenBody)?;
         }
+        ViewEvent::DetachedChunk { request_id, offset, bytes, .. } => {
+            if let Some(fetch) = context.views.find_fetch_mut(*key, request_id) {
+                fetch.append_detached_chunk(offset as usize, &bytes).ok_or(EventError::BrokenBody)?;
+            }
+        }
+        ViewEvent::DetachedResult { request_id, offset, mut change, .. } => {
+            if let Some(fetch) = context.views.find_fetch_mut(*key, request_id) {
+                let chunks = fetch.append_detached_chunk(offset as usize, &[]).ok_or(EventError::BrokenBody)?;
+                change.body.prepend_chunks(std::mem::take(chunks));
+                fetch.detached = Some(Box::new(DetachedResult::Complete(change)));
+            }
+        }
         // A connection that waits for the view is woken by the end of this batch.
         ViewEvent::Released { .. } => context.links[link].views.release_view(id),
         ViewEvent::Ended { cause, .. } => match cause {
@@ -105,6 +124,23 @@ fn apply_event(
         },
     }
     Ok(())
+}
+
+/// Returns the whole result, given the answer to the resume from `detached`.
+fn complete_detached_result(
+    detached: Option<Box<DetachedResult>>,
+    kind: FetchKind,
+    answer: ResultChange,
+) -> Result<ResultChange, EventError> {
+    let body = match (kind, detached.map(|detached| *detached)) {
+        (FetchKind::Initial | FetchKind::Reset(_), _) => return Ok(answer),
+        (FetchKind::Resumed, Some(DetachedResult::Complete(result))) if answer.body.is_empty() => result.body,
+        (FetchKind::Resumed, Some(DetachedResult::Complete(result))) => {
+            merge_changes([&result, &answer].into_iter()).map_err(|_| EventError::BrokenBody)?
+        }
+        (FetchKind::Resumed, _) => return Err(EventError::BrokenBody),
+    };
+    Ok(ResultChange { body, ..answer })
 }
 
 fn apply_delta(readers: &mut ViewReaders<'_>, previous_checksum: u64, mut delta: Delta) -> Result<(), EventError> {

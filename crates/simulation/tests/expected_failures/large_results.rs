@@ -34,17 +34,20 @@ fn rewrite_large_row(simulation: &mut Simulation, index: i64) {
 }
 
 #[test]
-#[should_panic(expected = "N541: the deltas of a view wait for the first result of its next tab")]
 fn deliver_in_time_while_another_tab_opens_the_same_large_view() {
     let simulation = &mut start_with_large_results();
     let client = Client::open_view(simulation, LARGE_VIEW);
     client.wait_for_answer(simulation);
-    Client::open_view(simulation, LARGE_VIEW);
+    let next_client = Client::open_view(simulation, LARGE_VIEW);
     simulation.run_for(SECOND / 2);
     insert_issues(simulation, [1000], 0);
     simulation.run_for(2 * SECOND);
-    let has_update = !client.take_results(simulation).is_empty();
-    assert!(has_update, "N541: the deltas of a view wait for the first result of its next tab");
+    let updates = client.take_results(simulation);
+    assert!(!updates.is_empty(), "N541: the deltas of a view wait for the first result of its next tab");
+    simulation.run_for(5 * SECOND);
+    let result = &next_client.take_results(simulation)[0]["results"][0];
+    assert_eq!(result["handle"], updates[0]["results"][0]["handle"]);
+    assert_eq!(result["insert"].as_object().map(|rows| rows.len()), Some(6));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The unanswered fetches of one view. Cursors with equivalent requests share one.
 
 use livejoin_progress::Version;
-use livejoin_protocol::view::Handle;
+use livejoin_protocol::view::{Handle, ResultChange};
 
 use crate::engines::CursorId;
 
@@ -30,10 +30,28 @@ pub struct PendingFetch {
     pub request_id: u64,
     pub request: FetchRequest,
     pub cursors: Vec<CursorId>,
+    /// The chunks of its detached result, and then that result.
+    pub detached: Option<Box<DetachedResult>>,
     state: FetchState,
 }
 
+pub enum DetachedResult {
+    Receiving(Vec<u8>),
+    Complete(ResultChange),
+}
+
 impl PendingFetch {
+    /// Appends the part at `offset` of a detached result. Returns all parts so far, or `None` after a gap or a duplicate.
+    pub fn append_detached_chunk(&mut self, offset: usize, chunk: &[u8]) -> Option<&mut Vec<u8>> {
+        match &mut **self.detached.get_or_insert_with(|| Box::new(DetachedResult::Receiving(Vec::new()))) {
+            DetachedResult::Receiving(bytes) if bytes.len() == offset => {
+                bytes.extend_from_slice(chunk);
+                Some(bytes)
+            }
+            _ => None,
+        }
+    }
+
     pub fn is_sent(&self) -> bool {
         self.state == FetchState::Sent
     }
@@ -59,7 +77,13 @@ impl ViewFetches {
     pub fn add_cursor(&mut self, cursor: CursorId, request: FetchRequest, new_request_id: u64) -> u64 {
         let Some(fetch) = self.0.iter_mut().find(|fetch| fetch.can_serve(&request)) else {
             let cursors = vec![cursor];
-            self.0.push(PendingFetch { request_id: new_request_id, request, cursors, state: FetchState::Unrouted });
+            self.0.push(PendingFetch {
+                request_id: new_request_id,
+                request,
+                cursors,
+                detached: None,
+                state: FetchState::Unrouted,
+            });
             return new_request_id;
         };
         fetch.request.minimum_version = fetch.request.minimum_version.max(request.minimum_version);
@@ -73,6 +97,10 @@ impl ViewFetches {
         let cursors = &mut self.get_fetch_mut(request_id).cursors;
         cursors.retain(|&other| other != cursor);
         cursors.is_empty()
+    }
+
+    pub fn find_fetch_mut(&mut self, request_id: u64) -> Option<&mut PendingFetch> {
+        self.0.iter_mut().find(|fetch| fetch.request_id == request_id)
     }
 
     pub fn remove_fetch(&mut self, request_id: u64) -> Option<PendingFetch> {
@@ -95,6 +123,7 @@ impl ViewFetches {
     pub fn become_unrouted(&mut self, mut remove_fetch: impl FnMut(u64)) {
         for fetch in &mut self.0 {
             fetch.state = FetchState::Unrouted;
+            fetch.detached = None;
             remove_fetch(fetch.request_id);
         }
     }

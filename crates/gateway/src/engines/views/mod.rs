@@ -17,7 +17,7 @@ use slotmap::SlotMap;
 
 pub use self::deltas::Delta;
 use self::deltas::DeltaBuffer;
-pub use self::fetches::FetchRequest;
+pub use self::fetches::{DetachedResult, FetchRequest};
 use self::fetches::{PendingFetch, ViewFetches};
 pub use self::gaps::Gap;
 use self::opening::Opening;
@@ -250,6 +250,10 @@ impl ViewTable {
         request_id: u64,
     ) -> Option<PendingFetch> {
         self.views[key].fetches.remove_cursor(cursor, request_id).then(|| self.remove_fetch(links, key, request_id))?
+    }
+
+    pub fn find_fetch_mut(&mut self, key: ViewKey, request_id: u64) -> Option<&mut PendingFetch> {
+        self.views[key].fetches.find_fetch_mut(request_id)
     }
 
     pub fn remove_fetch(&mut self, links: &mut LinkSet, key: ViewKey, request_id: u64) -> Option<PendingFetch> {
