@@ -45,6 +45,8 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 ## PostgreSQL
 
 - [Proving that PostgreSQL's stream continues the log](postgres-continuity.md)
+- [The first copy](parallel-copy.md)
+- [A budget for catalog checks](catalog-check-budget.md)
 - [Continuing on a synchronized slot](synchronized-slots.md)
 - [Snapshots, schema changes and large transactions](postgres-reloads.md)
 - [Changing one table at a time](postgres-migrations.md)
@@ -546,6 +548,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N875 | fixed | [a table could not be published during its autovacuum](N875-autovacuum-blocks-publishing.md) |
 | N915 | fixed | [a value that is compared with an array of a domain was not rounded](N915-array-of-a-domain.md) |
 | D1 | fixed | [`check` left its settings in the application's connection pool](D1-settings-left-in-a-pool.md) |
+| D2, D3, D8 | fixed | [a source broke `pg_restore`, failed queries during a reload, and cited an internal query](D2-restore-beside-a-source.md) |
+| D4 | **open** | [`pg_upgrade` refuses the slot](D2-restore-beside-a-source.md) |
 | D9 | fixed | [a scan in a slot's first snapshot could corrupt the table](D9-hint-bits-in-a-first-snapshot.md) |
 | D10 | fixed | [old minor versions of PostgreSQL lose decoded changes](D10-minor-versions.md) |
 | D11 | fixed | [a surviving slot did not avoid a reset](synchronized-slots.md) |

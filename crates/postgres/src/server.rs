@@ -70,7 +70,7 @@ pub struct SourceOptions {
     #[arg(long, env = "LIVEJOIN_IN_MEMORY")]
     pub in_memory: bool,
 
-    /// Minimum time between commit records, each of which also costs one catalog query in PostgreSQL
+    /// Minimum time between commit records; longer while their catalog checks would exceed their budget
     #[arg(long, env = "LIVEJOIN_COMMIT_INTERVAL", value_name = "DURATION", default_value = "3ms")]
     pub commit_interval: humantime::Duration,
 

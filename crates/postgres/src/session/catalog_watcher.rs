@@ -81,6 +81,10 @@ impl CatalogWatcher {
         self.read_at = Some(Instant::now());
     }
 
+    pub fn get_next_check_time(&self) -> Instant {
+        self.guard.budget.get_next_check_time()
+    }
+
     pub fn is_read_due(&self) -> bool {
         self.read_at.is_some_and(|time| time <= Instant::now())
     }

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod catalog_watcher;
+mod check_budget;
 pub(crate) mod continuity;
 mod link;
 mod pacing;

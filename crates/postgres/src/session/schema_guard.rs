@@ -19,6 +19,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
+use super::check_budget::CheckBudget;
 use super::revert_guard::{INDEX_SCAN_SETTINGS_SQL, RevertGuard, TableStates};
 use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
@@ -62,6 +63,7 @@ pub(super) struct SchemaGuard {
     object_hashes_sql: String,
     object_hashes: BTreeMap<u32, String>,
     pub reverts: RevertGuard,
+    pub budget: CheckBudget,
     /// The hash of the table states from before the last call of `RevertGuard::check_tables`.
     checked_states_hash: String,
     /// The transactions that have exceeded `PENDING_CHANGE_WAIT_MAX`.
@@ -139,6 +141,7 @@ impl SchemaGuard {
             object_hashes: connection.query_json(&object_hashes_sql).await?,
             object_hashes_sql,
             reverts,
+            budget: CheckBudget::new(Instant::now()),
             checked_states_hash: String::new(),
             slow_xids: BTreeSet::new(),
         })
@@ -236,6 +239,8 @@ impl SchemaGuard {
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{INDEX_SCAN_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
+        let duration_us = get_text(&result, 0, 5)?.parse().unwrap_or_default();
+        self.budget.record_check(Duration::from_micros(duration_us), Instant::now());
         let states_hash = get_text(&result, 0, 2)?;
         if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;

@@ -185,7 +185,7 @@ impl Stream<'_> {
         while !self.batch.is_full() {
             let due_at = match (self.batch.messages.is_empty(), self.batch.has_keepalive) {
                 (false, _) => previous_batch_at + commit_interval,
-                (true, true) => deadline.min(previous_batch_at + PROGRESS_INTERVAL),
+                (true, true) => deadline.min(previous_batch_at + PROGRESS_INTERVAL.max(commit_interval)),
                 (true, false) => deadline,
             };
             if Instant::now() >= due_at {
@@ -263,7 +263,8 @@ impl Session<'_> {
         let mut batch_at = Instant::now();
         let mut feedback_at = batch_at + FEEDBACK_INTERVAL;
         loop {
-            stream.fill_batch(batch_at, config.commit_interval, feedback_at).await?;
+            let batch_interval = config.commit_interval.max(watcher.get_next_check_time().duration_since(batch_at));
+            stream.fill_batch(batch_at, batch_interval, feedback_at).await?;
             let now = Instant::now();
             if !stream.batch.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
                 batch_at = now;

@@ -372,3 +372,9 @@ GRANT SELECT ON TABLE public.users TO PUBLIC;
 
 \unrestrict example
 
+CREATE ACCESS METHOD archive TYPE TABLE HANDLER heap_tableam_handler;
+CREATE DEFAULT CONVERSION public.latin FOR 'LATIN1' TO 'UTF8' FROM iso8859_1_to_utf8;
+ALTER CONVERSION public.latin OWNER TO postgres;
+CREATE OR REPLACE TRUSTED PROCEDURAL LANGUAGE sample HANDLER public.sample_handler;
+CREATE TRANSFORM FOR integer LANGUAGE sample (FROM SQL WITH FUNCTION public.from_integer(internal));
+ALTER LARGE OBJECT 16400 OWNER TO postgres;

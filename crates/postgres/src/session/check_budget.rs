@@ -1,0 +1,60 @@
+//! Bounds the share of a core that the catalog checks take from PostgreSQL, whatever the commit rate and the number of tables.
+//!
+//! Every batch is still checked. Once the budget is spent, the next batch starts later, and so is larger.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The checks may run for one part in this many of the time. journal/catalog-check-budget.md has the cost in latency.
+const TIME_DIVISOR: u32 = 14;
+
+/// After a quiet period, checks follow each other without a delay until they have used the budget of this much time.
+const BURST_DURATION: Duration = Duration::from_millis(200);
+
+/// A check that has waited for a core or a disk delays the next one by at most this.
+const DELAY_MAX: Duration = Duration::from_millis(100);
+
+pub(super) struct CheckBudget {
+    next_check_at: Instant,
+}
+
+impl CheckBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { next_check_at: now }
+    }
+
+    /// `server_duration` excludes the network's round trip.
+    pub fn record_check(&mut self, server_duration: Duration, now: Instant) {
+        let start = now.checked_sub(BURST_DURATION).map_or(self.next_check_at, |it| it.max(self.next_check_at));
+        self.next_check_at = (start + TIME_DIVISOR * server_duration).min(now + DELAY_MAX);
+    }
+
+    pub fn get_next_check_time(&self) -> Instant {
+        self.next_check_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of checks in 10 s, of which each takes `cost_us` and which are due every `interval_us`.
+    fn count_checks(cost_us: u64, interval_us: u64) -> usize {
+        let start = Instant::now();
+        let (mut budget, mut now, mut check_count) = (CheckBudget::new(start), start, 0);
+        while now < start + Duration::from_secs(10) {
+            budget.record_check(Duration::from_micros(cost_us), now);
+            now = budget.get_next_check_time().max(now + Duration::from_micros(interval_us));
+            check_count += 1;
+        }
+        check_count
+    }
+
+    #[test]
+    fn delay_only_the_checks_that_exceed_the_budget() {
+        assert_eq!(count_checks(1000, 20_000), 500);
+        assert_eq!(count_checks(1000, 3000), 715);
+        assert_eq!(count_checks(50_000, 3000), 100);
+    }
+}
