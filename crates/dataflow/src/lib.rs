@@ -45,7 +45,7 @@ mod tests;
 mod tuple;
 mod view;
 
-pub use dataflow::{Dataflow, PastPlans, PastView, PendingPlan, Statistics};
+pub use dataflow::{Dataflow, LaneSize, PastPlans, PastView, PendingPlan, Statistics, WorkSample};
 pub use delta::{Delta, IndexedKey, RowKey};
 pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;

@@ -534,6 +534,7 @@ impl Node for Engine {
             replica.apply_backlog_slice(&mut self.reader);
             self.apply_reader_events(environment);
         }
+        let work_started_at = environment.get_time();
         let replica_deadline = self.run_replica(environment);
         let mut has_read_rows = self.exchange_reads(environment);
         let read_deadline = has_read_rows.then_some(now);
@@ -543,6 +544,11 @@ impl Node for Engine {
             let Some(replica) = self.replica.as_mut().filter(|_| has_read_rows) else { break };
             replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT);
             has_read_rows = self.exchange_reads(environment);
+        }
+        if let Some(Replica { cost_meter, dataflow, views, metrics, .. }) = &mut self.replica {
+            let work_ended_at = environment.get_time();
+            cost_meter.count_poll(dataflow, work_ended_at - work_started_at);
+            cost_meter.advance_window(views, metrics, work_ended_at);
         }
         let bases = self.replica.as_ref().and_then(|replica| replica.bases.as_ref());
         self.reader.set_loads_paused(environment, bases.is_some_and(Bases::is_load_queue_full));

@@ -7,6 +7,7 @@
 mod availability;
 mod backlog;
 mod bases;
+mod costs;
 mod delays;
 mod detached_results;
 mod encoding;

@@ -25,6 +25,8 @@ pub struct EngineMetrics {
     pub failed_views: Counter,
     pub moved_tenants: Counter,
     pub query_processed_rows: Family<[(&'static str, String); 1], Counter>,
+    pub query_busy_seconds: Family<[(&'static str, String); 1], Counter<f64, std::sync::atomic::AtomicU64>>,
+    pub query_sent_bytes: Family<[(&'static str, String); 1], Counter>,
     pub views: Gauge,
     pub waiting_fetches: Gauge,
     pub loading_inputs: Gauge,
@@ -83,6 +85,10 @@ impl EngineMetrics {
         }
         let help = "Rows that a query's operators have processed or that were encoded for its results";
         registry.register("query_processed_rows", help, self.query_processed_rows.clone());
+        let help = "Time that the engine has spent on a query's views and results, from samples";
+        registry.register("query_busy_seconds", help, self.query_busy_seconds.clone());
+        let help = "Bytes of a query's results and deltas that were sent to gateways, from samples";
+        registry.register("query_sent_bytes", help, self.query_sent_bytes.clone());
         let help = "Longest time for which a view has waited for a stream or for processing";
         registry.register("frontier_lag_seconds", help, self.frontier_lag_seconds.clone());
     }

@@ -17,6 +17,7 @@ use livejoin_store::BaseVersion;
 
 use crate::backlog::{Backlog, VersionRange};
 use crate::bases::{BaseEvent, Bases};
+use crate::costs::CostMeter;
 use crate::engine::EngineConfig;
 use crate::fetches::Fetches;
 use crate::gateways::{Gateways, Subscriber};
@@ -53,6 +54,7 @@ pub(crate) struct Replica {
     /// `None` if all rows are in memory.
     pub bases: Option<Bases>,
     pub views: Views,
+    pub cost_meter: CostMeter,
     pub promotions: Promotions,
     /// Becomes `AvailabilityReport::refuses_standbys`.
     pub refuses_standbys: bool,
@@ -100,6 +102,7 @@ impl Replica {
             refuses_standbys: false,
             is_busy: false,
             inputs: InputManager::default(),
+            cost_meter: CostMeter::default(),
             replacements: Replacements::new(config.pending_bytes_max),
             newest_fork: Version::INITIAL,
             newest_deploy_version: deploy_version,
@@ -386,7 +389,7 @@ impl Replica {
 
     /// Runs the plans whose inputs are complete, for about `row_count` rows. Returns whether work remains.
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways, row_count: usize) -> bool {
-        let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
+        let Self { dataflow, backlog, views, cost_meter, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
         let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
             ViewEvent::Hydrated { version } => views.record_hydration(id, version),
@@ -403,7 +406,9 @@ impl Replica {
                 }
                 let record = reader.get_record_times().find_record_from(version);
                 let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
-                views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
+                let sent_bytes =
+                    views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
+                cost_meter.count_delta(id, sent_bytes);
             }
             // A failure below a fork may be that of a discarded version.
             ViewEvent::Failed { version, error } if version >= *newest_fork || views.is_view_constant(id) => {

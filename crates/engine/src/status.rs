@@ -6,8 +6,10 @@ use std::time::Instant;
 use livejoin_cluster::Priority;
 use livejoin_data::StreamId;
 use livejoin_dataflow::Tenant;
+use livejoin_monitor::{Cost, TenantCost};
 use serde_json::{Value, json};
 
+use crate::costs::select_highest_costs;
 use crate::delays::{DelayedInput, REPORTED_DELAY_MIN};
 use crate::engine::Engine;
 use crate::replica::Replica;
@@ -57,10 +59,19 @@ impl Engine {
             let longest_ms = backlog_ms.entry(plan.fingerprint).or_default();
             *longest_ms = get_age_ms(since, now).max(*longest_ms);
         }
+        let costs = replica.compute_costs();
+        let mut query_costs = BTreeMap::<u64, Cost>::new();
+        costs.iter().for_each(|((fingerprint, _), cost)| query_costs.entry(*fingerprint).or_default().add_cost(cost));
+        let tenant_costs = select_highest_costs(&costs, REPORTED_TENANT_COUNT_MAX).into_iter().filter_map(|payer| {
+            let (query, tenant) =
+                (replica.views.queries.get(&payer.0)?.query.name.clone(), payer.1.as_deref()?.to_owned());
+            Some(TenantCost { tenant, query, cost: costs[payer] })
+        });
         let describe_query = |state: &QueryState| {
             json!({
                 "name": state.query.name,
                 "view_count": state.view_count,
+                "cost": query_costs.get(&state.query.fingerprint).copied().unwrap_or_default(),
                 "processed_row_count": replica.dataflow.get_processed_row_count(state.query.fingerprint) + state.encoded_row_count,
                 "delta_count": state.delta_count,
                 "fetch_count": state.fetch_count,
@@ -87,6 +98,7 @@ impl Engine {
             "standby_count": self.gateways.iter_standbys().count(),
             "gateway_count": self.gateways.links.len(),
             "queries": replica.views.queries.values().filter(|state| is_reported(state)).map(describe_query).collect::<Vec<_>>(),
+            "tenant_costs": tenant_costs.collect::<Vec<_>>(),
             "busy_tenants": busy_tenants.map(describe_tenant).collect::<Vec<_>>(),
             "is_memory_exhausted": !self.config.memory_pool.has_room(Priority::FirstResult),
             "shard_lag_ms": shard_lag_ms,

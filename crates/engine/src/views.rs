@@ -228,6 +228,7 @@ impl Views {
         state.append_slice(view.partial_change.get_or_insert_default(), slice);
     }
 
+    /// Returns the bytes that it has sent to all gateways.
     pub fn send_delta(
         &mut self,
         gateways: &mut Gateways,
@@ -235,7 +236,7 @@ impl Views {
         (version, commit_unix_time_us): (Version, u64),
         previous_checksum: u64,
         delta: &Delta,
-    ) {
+    ) -> usize {
         let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         let change = match view.partial_change.take() {
@@ -243,7 +244,9 @@ impl Views {
             None => state.encode_change(delta),
         };
         state.delta_count += 1;
+        let mut sent_bytes = 0;
         for &(subscriber, _) in view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas) {
+            sent_bytes += change.body.get_size_bytes();
             let (view, change) = (subscriber.view, change.clone());
             gateways.add_change(
                 subscriber,
@@ -252,6 +255,7 @@ impl Views {
         }
         let event = RecentEvent::Delta { commit_unix_time_us, previous_checksum, change };
         self.recent_events.add_event(&mut view.event_chain, version, event);
+        sent_bytes
     }
 
     pub fn list_events_after(&self, id: ViewId, version: Version) -> Option<Vec<(Version, &RecentEvent)>> {

@@ -17,6 +17,7 @@ const ROLES = ["log", "primary", "engine", "gateway"];
 /** The lags in milliseconds from which a value has level 1, 2 and 3. */
 const LAG_THRESHOLDS_MS = [50, 500, 2000];
 /** Larger grids have tiles without labels. */
+const LEADING_TENANT_COUNT = 3;
 const LABELED_TILE_COUNT_MAX = { shard: 128, engine: 12 };
 const DELAY_CAUSES = { missing_part: "a part is missing", loading: "its rows are loading" };
 
@@ -147,20 +148,50 @@ function renderDelays({ delayed_streams }) {
   replaceContent("delays", createTable(columns, delayed_streams, "No view waits for a stream."));
 }
 
+function listCostColumns() {
+  return [
+    createNumericColumn("Cores", ({ cost }) => formatCores(cost.cpu_cores)),
+    createNumericColumn("Memory", ({ cost }) => formatBytes(cost.memory_bytes)),
+    createNumericColumn("Disk", ({ cost }) => formatBytes(cost.disk_bytes)),
+    createNumericColumn("Output/s", ({ cost }) => formatBytes(cost.bytes_per_s)),
+    createNumericColumn("Slowest result", ({ cost }) => formatDuration(cost.first_result_ms_max)),
+  ];
+}
+
+/** Shows the tenants that lead in any measure. */
+function renderTenants({ tenants }) {
+  const listLeaders = (measure) =>
+    tenants.toSorted((left, right) => right.cost[measure] - left.cost[measure]).slice(0, LEADING_TENANT_COUNT);
+  const leaders = new Set(Object.keys(tenants[0]?.cost ?? {}).flatMap(listLeaders));
+  const columns = [
+    { title: "Tenant", render: ({ tenant }) => createName(tenant) },
+    { title: "Query", render: ({ query }) => createName(query) },
+    ...listCostColumns(),
+  ];
+  replaceContent(
+    "tenants",
+    createTable(
+      columns,
+      tenants.filter((it) => leaders.has(it)),
+      "No tenant has a view.",
+    ),
+  );
+}
+
 function renderQueries({ queries }) {
-  const totalRate = sumValues(queries.map((query) => query.rows_per_s)) || 1;
-  const renderShare = ({ rows_per_s }) => [
-    createElement("progress", { value: rows_per_s / totalRate }),
-    createMuted(`${Math.round((100 * rows_per_s) / totalRate)}%`),
+  const totalCores = sumValues(queries.map(({ cost }) => cost.cpu_cores)) || 1;
+  const renderShare = ({ cost }) => [
+    createElement("progress", { value: cost.cpu_cores / totalCores }),
+    createMuted(`${Math.round((100 * cost.cpu_cores) / totalCores)}%`),
   ];
   const columns = [
     { title: "Query", render: ({ name }) => createName(name) },
-    { title: "Share of work", render: renderShare },
+    { title: "Share of time", render: renderShare },
     createNumericColumn("Rows/s", (query) => formatCount(query.rows_per_s)),
     createNumericColumn("Views", (query) => formatCount(query.view_count)),
     createNumericColumn("Deltas/s", (query) => formatCount(query.deltas_per_s)),
     createNumericColumn("Fetches/s", (query) => formatCount(query.fetches_per_s)),
-    createNumericColumn("Output/s", (query) => formatBytes(query.bytes_per_s)),
+    ...listCostColumns(),
     createNumericColumn("Backlog", (query) => createLag(query.backlog_ms)),
   ];
   replaceContent("queries", createTable(columns, queries, "No engine has reported a query."));
@@ -228,5 +259,6 @@ export function renderCluster(snapshot) {
   );
   renderDelays(snapshot);
   renderQueries(snapshot);
+  renderTenants(snapshot);
   renderResets(snapshot);
 }

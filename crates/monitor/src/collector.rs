@@ -105,6 +105,7 @@ impl Collector {
             shard_lag_ms: reports.compute_shard_lags(),
             delayed_streams: reports.list_delayed_streams(),
             queries: reports.list_query_costs(),
+            tenants: reports.list_tenant_costs(),
             reset_counts: reports.count_resets(),
             frontier_violation_count: reports.count_frontier_violations(),
         };

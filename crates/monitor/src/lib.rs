@@ -15,7 +15,8 @@ pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round};
 pub use problems::LAG_WARNING_MS;
 pub use report::{Answer, NodeReport};
 pub use snapshot::{
-    DelayCause, DelayedStream, Figures, NodeState, NodeSummary, Percentiles, Problem, QueryCost, Severity, Snapshot,
+    Cost, DelayCause, DelayedStream, Figures, NodeState, NodeSummary, Percentiles, Problem, QueryCost, Severity,
+    Snapshot, TenantCost,
 };
 
 pub struct DashboardFile {

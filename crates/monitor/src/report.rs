@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use livejoin_progress::{ProtocolRange, ProtocolVersion, Version};
 use serde::Deserialize;
 
-use crate::DelayCause;
 use crate::metrics::Metrics;
+use crate::{Cost, DelayCause, TenantCost};
 
 /// One node of the member list, with its report or the reason for its absence.
 pub struct Answer {
@@ -81,6 +81,7 @@ pub(crate) struct RoleStatus {
     pub stalled_streams: Vec<StalledStream>,
     pub is_memory_exhausted: bool,
     pub busy_tenants: Vec<BusyTenant>,
+    pub tenant_costs: Vec<TenantCost>,
     /// Whether a gateway is cut off from the cluster.
     pub is_isolated: bool,
     pub is_log_followed: bool,
@@ -105,6 +106,7 @@ pub(crate) struct Staleness {
 #[serde(default)]
 pub(crate) struct QueryStatus {
     pub name: String,
+    pub cost: Cost,
     pub view_count: u64,
     pub processed_row_count: u64,
     pub delta_count: u64,

@@ -23,8 +23,11 @@ pub struct Snapshot {
     pub shard_lag_ms: Vec<u64>,
     /// The longest delays first.
     pub delayed_streams: Vec<DelayedStream>,
-    /// The most processed rows first.
+    /// The most time first, and then the most processed rows.
     pub queries: Vec<QueryCost>,
+    /// The most time first. It has the highest of each engine by each measure.
+    #[serde(default)]
+    pub tenants: Vec<TenantCost>,
     /// By reason, since the start of each node that answers.
     pub reset_counts: BTreeMap<String, u64>,
     pub frontier_violation_count: u64,
@@ -139,6 +142,8 @@ pub struct DelayedStream {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct QueryCost {
     pub name: String,
+    #[serde(default)]
+    pub cost: Cost,
     pub view_count: u64,
     /// The rows that its operators processed or that were encoded for its results.
     pub rows_per_s: f64,
@@ -147,4 +152,47 @@ pub struct QueryCost {
     pub bytes_per_s: f64,
     /// The longest time for which a complete record has waited for its turn on an engine.
     pub backlog_ms: u64,
+}
+
+/// What the views of one tenant and query cost, on all engines that report it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TenantCost {
+    pub tenant: String,
+    pub query: String,
+    pub cost: Cost,
+}
+
+/// Estimates of the use of engines. The first three are of the last few seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Cost {
+    pub cpu_cores: f64,
+    /// To gateways.
+    pub bytes_per_s: f64,
+    pub first_result_ms_max: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Cost {
+    pub const MEASURE_COUNT: usize = 5;
+
+    /// In the order of the fields.
+    pub fn list_measures(&self) -> [f64; Self::MEASURE_COUNT] {
+        [
+            self.cpu_cores,
+            self.bytes_per_s,
+            self.first_result_ms_max as f64,
+            self.memory_bytes as f64,
+            self.disk_bytes as f64,
+        ]
+    }
+
+    pub fn add_cost(&mut self, other: &Self) {
+        self.cpu_cores += other.cpu_cores;
+        self.bytes_per_s += other.bytes_per_s;
+        self.first_result_ms_max = self.first_result_ms_max.max(other.first_result_ms_max);
+        self.memory_bytes += other.memory_bytes;
+        self.disk_bytes += other.disk_bytes;
+    }
 }

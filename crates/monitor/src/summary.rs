@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::metrics::estimate_percentiles;
 use crate::report::QueryStatus;
-use crate::{DelayedStream, Figures, NodeReport, NodeSummary, Percentiles, QueryCost};
+use crate::{Cost, DelayedStream, Figures, NodeReport, NodeSummary, Percentiles, QueryCost, TenantCost};
 
 const DELAYED_STREAM_COUNT_MAX: usize = 200;
 const COMMIT_METRICS: [&str; 2] = ["livejoin_primary_transactions_total", "livejoin_postgres_transactions_total"];
@@ -150,6 +150,7 @@ impl Reports<'_> {
                     sample.compute_change_rate(old_value as f64, read_counter(query) as f64)
                 };
                 let cost = costs.entry(&query.name).or_default();
+                cost.cost.add_cost(&query.cost);
                 cost.view_count += query.view_count;
                 cost.rows_per_s += compute_rate(|query| query.processed_row_count);
                 cost.deltas_per_s += compute_rate(|query| query.delta_count);
@@ -159,7 +160,24 @@ impl Reports<'_> {
             }
         }
         let mut costs: Vec<_> = costs.into_iter().map(|(name, cost)| QueryCost { name: name.into(), ..cost }).collect();
-        costs.sort_by(|left, right| right.rows_per_s.total_cmp(&left.rows_per_s));
+        costs.sort_by(|left, right| {
+            right.cost.cpu_cores.total_cmp(&left.cost.cpu_cores).then(right.rows_per_s.total_cmp(&left.rows_per_s))
+        });
+        costs
+    }
+
+    pub fn list_tenant_costs(&self) -> Vec<TenantCost> {
+        let mut costs = BTreeMap::<(&str, &str), Cost>::new();
+        for TenantCost { tenant, query, cost } in self.0.iter().flat_map(|sample| &sample.report.status.tenant_costs) {
+            costs.entry((tenant, query)).or_default().add_cost(cost);
+        }
+        let costs = costs.into_iter().map(|((tenant, query), cost)| TenantCost {
+            tenant: tenant.into(),
+            query: query.into(),
+            cost,
+        });
+        let mut costs = Vec::from_iter(costs);
+        costs.sort_by(|left, right| right.cost.cpu_cores.total_cmp(&left.cost.cpu_cores));
         costs
     }
 }

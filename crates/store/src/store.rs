@@ -233,6 +233,14 @@ impl Store {
         self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
     }
 
+    /// Returns the size of the newest base of `input`, with its indexes.
+    pub fn get_disk_bytes(&self, input: InputId) -> u64 {
+        let layers = self.catalog.find_layers(input).into_iter().flat_map(|layers| layers.iter());
+        layers
+            .map(|it| it.get_file_bytes() + it.lock_runs().iter().map(|index| index.run.file.get_length()).sum::<u64>())
+            .sum()
+    }
+
     /// Returns when the disk last read or wrote, if a read of `input` waits for the build of an index. Returns `None` from a
     /// failed build until a successful one, since its retries transfer bytes too.
     pub fn get_index_progress_time(&self, input: InputId) -> Option<Instant> {

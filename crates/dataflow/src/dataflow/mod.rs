@@ -1,5 +1,6 @@
 //! The interface of the crate: inputs go in, and view events come out.
 
+mod costs;
 mod evaluations;
 mod steps;
 mod stored_inputs;
@@ -16,6 +17,8 @@ use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
+use self::costs::WorkSampler;
+pub use self::costs::{LaneSize, WorkSample};
 pub use self::evaluations::{PastPlans, PastView};
 use crate::arrangement::RecordId;
 use crate::circuit::{Circuit, Resources};
@@ -87,6 +90,7 @@ pub struct Dataflow {
     /// While this is set, no live view ends for a change of its lane. The takeover delays every lane, and each new fetch.
     pub has_takeover_backlog: bool,
     evictor: Evictor,
+    work_sampler: WorkSampler,
     paused_instance: Option<Slot>,
     /// The large circuits of removed instances, which later steps free.
     discarded_circuits: Vec<Circuit>,
@@ -109,6 +113,7 @@ impl Dataflow {
             takeover_partitions: FxHashSet::default(),
             has_takeover_backlog: false,
             evictor: Evictor::default(),
+            work_sampler: WorkSampler::default(),
             paused_instance: None,
             discarded_circuits: Vec::new(),
         };

@@ -127,6 +127,7 @@ impl Dataflow {
         let instance = &mut self.instances[slot as usize];
         let is_evaluation = instance.evaluation.is_some();
         let previous_row_count = instance.circuit.program.processed_row_count.get();
+        let mut last_view = None;
         let mut runner = Runner {
             resources: &mut self.resources,
             consolidator: &mut self.consolidator,
@@ -135,6 +136,7 @@ impl Dataflow {
                 if matches!(event, ViewEvent::Failed { .. }) {
                     self.views.remove(view.0 as usize);
                 }
+                last_view = Some(view);
                 sink(view, event);
             },
         };
@@ -142,6 +144,8 @@ impl Dataflow {
             if is_evaluation { instance.run_evaluation(&mut runner) } else { instance.run(&mut runner, frontiers) };
         let row_count = instance.circuit.program.processed_row_count.get() - previous_row_count;
         let work = (granted_fuel - runner.fuel).max(row_count as usize);
+        self.sample_work(slot as usize, last_view, work);
+        let instance = &mut self.instances[slot as usize];
         match outcome {
             Outcome::Idle if !instance.views.is_empty() && !is_evaluation => instance.end_busy_period(),
             Outcome::Blocked { input, version } if !instance.views.is_empty() => {

@@ -123,6 +123,10 @@ impl Views {
         views.collect()
     }
 
+    pub fn get_view_tenant(&self, binding: Slot) -> Option<&Tenant> {
+        self.get_view(binding).map(|view| &view.tenant)
+    }
+
     pub(super) fn get_view(&self, binding: Slot) -> Option<&View> {
         self.views[binding as usize].as_ref()
     }

@@ -240,6 +240,10 @@ impl Bases {
         self.eviction_pacer.postpone_eviction(end);
     }
 
+    pub fn get_disk_bytes(&self, input: InputId) -> u64 {
+        self.store.get_disk_bytes(input)
+    }
+
     pub fn get_paused_count(&self) -> usize {
         self.paused_inputs.len()
     }

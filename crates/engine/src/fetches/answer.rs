@@ -55,7 +55,7 @@ impl SlicedAnswer {
 }
 
 pub(super) fn send_answer(context: &mut FetchContext<'_>, fetch: &PendingFetch, answer: Answer) {
-    let FetchContext { replica, gateways, metrics, .. } = context;
+    let FetchContext { environment, replica, gateways, metrics, .. } = context;
     let Answer { view, version, kind, change } = answer;
     match kind {
         FetchKind::Initial => metrics.first_results.inc(),
@@ -63,6 +63,13 @@ pub(super) fn send_answer(context: &mut FetchContext<'_>, fetch: &PendingFetch, 
         FetchKind::Reset(_) => metrics.resets.inc(),
     };
     replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
+    let duration = environment.get_time() - fetch.received_at;
+    replica.cost_meter.count_fetch(
+        fetch.request.query_fingerprint,
+        &fetch.tenant,
+        change.body.get_size_bytes(),
+        duration,
+    );
     if kind == FetchKind::Initial
         && gateways.can_detach_result(&change)
         && replica.views.is_receiving_deltas(view, fetch.subscriber)

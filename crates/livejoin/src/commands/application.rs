@@ -8,6 +8,7 @@ use livejoin_postgres::{CheckReport, PostgresUrl, SlotName, check_database, comp
 use livejoin_primary::list_dropped_objects;
 use livejoin_sql::{Application, ApplicationSource};
 
+use super::analyze::{AnalyzeOptions, analyze_query};
 use crate::local::UpstreamOptions;
 
 #[derive(Debug, clap::Args)]
@@ -33,6 +34,8 @@ pub struct ExplainOptions {
     /// The queries to explain [default: all]
     #[arg(value_name = "QUERY")]
     query_names: Vec<String>,
+    #[command(flatten)]
+    analysis: AnalyzeOptions,
     #[command(flatten)]
     upstream: UpstreamOptions,
 }
@@ -122,6 +125,11 @@ pub async fn explain_queries(options: &ExplainOptions) -> anyhow::Result<()> {
         [] => application.list_queries().iter().collect(),
         names => names.iter().map(|name| application.get_query(name)).collect::<Result<_, _>>()?,
     };
-    let explanations: Vec<String> = queries.iter().map(|query| query.explain(application.get_schema())).collect();
+    let mut explanations = Vec::new();
+    for query in queries {
+        let analysis =
+            if options.analysis.analyze { analyze_query(&options.analysis, &query.name).await? } else { String::new() };
+        explanations.push(query.explain(application.get_schema()) + &analysis);
+    }
     Ok(std::io::stdout().write_all(explanations.join("\n").as_bytes())?)
 }

@@ -1,6 +1,7 @@
 //! The subcommands. A role's options and entry point live in its own crate; each tool has a file here.
 
 mod admin;
+mod analyze;
 mod application;
 mod codegen;
 mod completions;
@@ -39,6 +40,8 @@ pub enum Command {
     Bench(livejoin_load::BenchOptions),
     /// Show the nodes, rates, latencies and delays of a running cluster
     Status(status::StatusOptions),
+    /// Show the time, memory, disk space and output that each query and tenant costs
+    Top(status::top::TopOptions),
     /// Replace the application of a running cluster
     Deploy(admin::DeployOptions),
     /// Discard the commits above a position, and start a new timeline
@@ -80,6 +83,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Token(options) => token::print_token(options),
         Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Status(options) => status::run_status(options).await,
+        Command::Top(options) => status::top::run_top(options).await,
         Command::Deploy(options) => admin::run_deploy(options).await,
         Command::Rewind(options) => admin::run_rewind(options).await,
         Command::Failover(options) => admin::run_failover(options).await,

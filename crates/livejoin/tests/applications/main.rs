@@ -1,5 +1,6 @@
 //! Applications on a real local cluster, through the binary and the public protocols.
 
+mod costs;
 mod deploys;
 mod event_streams;
 mod guards;

@@ -1,6 +1,7 @@
 //! `livejoin status`: the operator's view, from the same snapshot as the dashboard.
 
 mod text;
+pub mod top;
 
 use std::io::Write;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use livejoin_monitor::Snapshot;
 use reqwest::StatusCode;
 
 use super::connection::{Connection, ConnectionOptions};
+use crate::local::Manifest;
 
 /// A first snapshot takes two rounds of reports.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -33,10 +35,7 @@ pub struct StatusOptions {
 }
 
 pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
-    let connection = options.connection.resolve_connection(|manifest| {
-        let other_urls = manifest.nodes.into_iter().map(|node| node.http_url);
-        manifest.primary_urls.into_iter().chain(other_urls).collect()
-    })?;
+    let connection = options.connection.resolve_connection(list_node_urls)?;
     let snapshot = fetch_snapshot(&connection).await?;
     let output = if options.json {
         serde_json::to_string_pretty(&snapshot)? + "\n"
@@ -46,6 +45,11 @@ pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
     std::io::stdout().write_all(output.as_bytes())?;
     ensure!(!options.check || snapshot.is_healthy(), "the cluster is not healthy");
     Ok(())
+}
+
+fn list_node_urls(manifest: Manifest) -> Vec<String> {
+    let other_urls = manifest.nodes.into_iter().map(|node| node.http_url);
+    manifest.primary_urls.into_iter().chain(other_urls).collect()
 }
 
 /// Asks the nodes in turn, until one answers.

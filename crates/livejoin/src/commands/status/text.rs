@@ -23,9 +23,9 @@ pub fn format_snapshot(snapshot: &Snapshot, row_count_max: usize) -> String {
 }
 
 /// A header, and then the rows.
-type Table = Vec<Vec<String>>;
+pub(super) type Table = Vec<Vec<String>>;
 
-fn create_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Table {
+pub(super) fn create_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Table {
     std::iter::once(header.map(str::to_owned)).chain(rows).map(Vec::from).collect()
 }
 
@@ -166,7 +166,7 @@ fn list_queries(snapshot: &Snapshot) -> Table {
     create_table(["QUERY", "ROWS/S", "VIEWS", "DELTAS/S", "FETCHES/S", "OUTPUT", "BACKLOG"], rows)
 }
 
-fn format_table(mut rows: Table, row_count_max: usize) -> String {
+pub(super) fn format_table(mut rows: Table, row_count_max: usize) -> String {
     let omitted_count = (rows.len() - 1).saturating_sub(row_count_max);
     rows.truncate(rows.len() - omitted_count);
     rows.iter_mut().flatten().for_each(|cell| *cell = escape_control_characters(cell));
@@ -189,7 +189,7 @@ fn format_option<T>(value: Option<T>, format_value: impl FnOnce(T) -> String) ->
     value.map_or_else(|| "-".to_owned(), format_value)
 }
 
-fn format_duration(milliseconds: f64) -> String {
+pub(super) fn format_duration(milliseconds: f64) -> String {
     match milliseconds {
         0.0 => "0 ms".to_owned(),
         ..10.0 => format!("{milliseconds:.1} ms"),
