@@ -232,13 +232,13 @@ impl<N: Node + 'static> NodeRuntime<N> {
     }
 }
 
-/// Returns after the first `period` in which `count_work` has not fallen by more than a tenth.
+/// Returns after the first `period` in which `count_work` has not fallen.
 async fn wait_for_stalled_drain(period: Duration, mut count_work: impl FnMut() -> usize) {
     let mut work = count_work();
     loop {
         tokio::time::sleep(period).await;
         let previous_work = std::mem::replace(&mut work, count_work());
-        if 10 * work >= 9 * previous_work {
+        if work >= previous_work {
             return;
         }
     }
@@ -317,7 +317,7 @@ mod tests {
 
     #[tokio::test]
     async fn continue_a_drain_until_it_makes_no_progress() {
-        let mut counts = [80_000, 50_000, 20_000, 19_000, 0].into_iter();
+        let mut counts = [80_000, 79_000, 20_000, 20_000, 0].into_iter();
         wait_for_stalled_drain(Duration::from_millis(1), || counts.next().unwrap()).await;
         assert_eq!(Vec::from_iter(counts), [0]);
     }
