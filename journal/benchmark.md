@@ -112,5 +112,6 @@ commits/s, each with its own model and connection, which needs no change in the 
 That was not enough: at scale 0.3, `COMMIT` took 8 s at p99. A shard cannot split a busy partition, and a slow fsync limits every connection, so transactions queued in the
 generator. On a shared machine, scale 0.05 showed the same: 7.1 s for acknowledgements, and 0.26 s for deliveries. Now the transactions that queue during an fsync form a
 group, in which only the last has `synchronous_commit` on. Timing deliveries from the earlier answers can only overstate the latency.
+The same run then passed, with acknowledgements of 64 ms at p99. Scale 0.3 was not repeated. At scale 0.02, a crash and promotion delayed deliveries by at most 2.0 s, without a reset.
 
 After a failover, the origin on the promoted standby names the connection's last surviving commit. At most that one has no answer, so every commit still has its exact LSN.

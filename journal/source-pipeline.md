@@ -54,3 +54,9 @@ segment size of loopback.
 
 - Memory per row rises from about 4 bytes to 10, and the file can reach twice the size of its rows.
 - A backfill reads row by row instead of page by page. On a cold disk, eight reads run at once instead of 64.
+
+## Independent test
+
+Another model ran two sources with caches from 16 KiB to 128 MiB on 240,000 rows, with parent and fan-out routings, for two runs of 70 s. One had a round trip of 40 ms to PostgreSQL.
+The writes included TOAST values, key changes, moves, DDL within transactions, and large transactions with rollbacks and savepoints. Sources were killed and paused, and the walsender was terminated.
+None of 8,400 answers showed half a transaction, and 240 final results equaled PostgreSQL's. It did not test a full or corrupt disk, or the slicing of large transactions, which came later.
