@@ -125,6 +125,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
     }
 
+    /// Makes the engines of `zone` serve the views of which they are replicas, so that no change crosses zones.
+    pub fn set_zone(&mut self, zone: String) {
+        self.services.engines.links.router.set_zone(zone);
+    }
+
     /// Makes `claim` name the tenant of each token that has it.
     pub fn set_tenant_claim(&mut self, claim: Option<String>) {
         self.services.tenant_claim = claim;

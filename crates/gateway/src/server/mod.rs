@@ -106,6 +106,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
     gateway.set_memory_pool(memory_pool);
     gateway.enable_log_checks();
+    gateway.set_zone(options.node.zone.clone());
     gateway.set_tenant_claim(options.tenant_claim);
     let mut runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
     runtime.set_wake_interval(Duration::from_micros(options.wake_interval_us.into()));

@@ -1,8 +1,9 @@
 //! The choice of an engine for each view.
 //!
-//! A view goes to the healthiest replica of its partition, the placement's first choice among equals. If that engine
-//! reports that it cannot serve the partition, or a whole table of the view's query, the view goes to any working engine
-//! that can, even one that the member list lacks. The views of a hot partition are [spread](super::spread) over more engines.
+//! A view goes to the healthiest replica of its partition. Among equals it goes to the one in the gateway's zone, and else
+//! to the placement's first choice. If that engine reports that it cannot serve the partition, or a whole table of the
+//! view's query, the view goes to any working engine that can, even one that the member list lacks.
+//! The views of a hot partition are [spread](super::spread) over more engines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -47,6 +48,8 @@ struct RouteKey {
 
 #[derive(Default)]
 pub struct Router {
+    /// That of the gateway.
+    zone: String,
     placement: Placement,
     /// When to forget each engine that has left the member list.
     departures: BTreeMap<Address, Instant>,
@@ -64,6 +67,11 @@ pub struct Router {
 }
 
 impl Router {
+    pub fn set_zone(&mut self, zone: String) {
+        self.zone = zone;
+        self.invalidate_routes();
+    }
+
     pub fn get_members(&self) -> &[Member] {
         self.placement.get_members()
     }
@@ -231,7 +239,9 @@ impl Router {
             return Some(address);
         }
         let get_availability = |address: &Address| find_availability(self.reports.get(address), key);
-        let replicas = self.placement.get_replicas(key.partition).map(|member| &member.address);
+        let mut replicas = Vec::from_iter(self.placement.get_replicas(key.partition));
+        replicas.sort_by_key(|replica| replica.zone != self.zone);
+        let replicas = replicas.iter().map(|replica| &replica.address);
         // Engines that are all overloaded lag in turns, and each move would add to their work.
         let get_rank = |&(index, address): &(usize, &Address)| {
             let is_busy = index > 0 && self.reports.get(address).is_some_and(|report| report.is_busy);
@@ -290,7 +300,7 @@ mod tests {
     fn create_router() -> (Router, [Address; 3]) {
         let create_member = |name: &str| Member {
             name: name.into(),
-            zone: String::new(),
+            zone: format!("zone-{name}"),
             machine: name.into(),
             address: name.into(),
             state: MemberState::Ready,
@@ -321,6 +331,18 @@ mod tests {
     fn report_availability(router: &mut Router, address: &Address, availability: Availability) {
         let partitions = [(PARTITION, availability)].into();
         router.set_report(address, AvailabilityReport { partitions, ..AvailabilityReport::default() });
+    }
+
+    #[test]
+    fn prefer_the_replica_in_the_zone_of_the_gateway_while_it_is_healthy() {
+        let (mut router, [first, second, other]) = create_router();
+        router.set_zone(format!("zone-{other}"));
+        assert_eq!(router.get_route(&VIEW), Some(&first));
+        router.set_zone(format!("zone-{second}"));
+        assert_eq!(router.get_route(&VIEW), Some(&second));
+        assert_eq!(router.get_standby_route(&VIEW), Some(&first));
+        router.set_health(&second, Health::Lagging, Instant::now());
+        assert_eq!(router.get_route(&VIEW), Some(&first));
     }
 
     #[test]
