@@ -104,11 +104,11 @@ impl AvailabilityReporter {
 /// Returns the inputs that wait for a part from the log, or for rows from the disk.
 fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<InputId, Availability> {
     let missing_parts = reader.get_stalled_inputs().map(|stalled| (stalled.input, stalled.since));
-    // The reads of a takeover delay each other, which is no reason to move live views to another cold replica.
+    // The reads of a backlog of fetches delay each other, which is no reason to move live views to another cold replica.
     let is_sorting = |input: &InputId| replica.bases.as_ref().is_some_and(|bases| bases.is_sorting(*input));
     let reads = replica.bases.iter().flat_map(Bases::list_awaited_inputs);
     let waits =
-        missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.has_takeover_backlog || is_sorting(input)));
+        missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.is_congested || is_sorting(input)));
     let mut stalls = BTreeMap::new();
     for (input, since) in waits.filter(|(_, since)| *since + DELAYED_STALL_MIN <= now) {
         let stall = stalls.entry(input).or_insert(Availability::Delayed);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPool, Node, Placement, Priority};
-use livejoin_data::{InputId, StreamId};
+use livejoin_data::StreamId;
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
@@ -136,7 +136,7 @@ impl Engine {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));
                 for fetch in fetches {
-                    self.fetches.add_fetch(&mut self.gateways, self.replica.as_mut(), link, fetch, now);
+                    self.fetches.add_fetch(&mut self.gateways, link, fetch, now);
                 }
             }
             ViewRequest::Close(views) => {
@@ -229,9 +229,6 @@ impl Engine {
                     replica.adopt_base(&mut self.reader, input, version, changes, now);
                 }
                 (ReaderEvent::Changes { input, previous, version, parts }, Some(replica)) => {
-                    if let InputId::Stream(stream) = input {
-                        self.fetches.handle_change(stream.partition, version);
-                    }
                     replica.apply_changes(&mut self.reader, input, VersionRange { previous, version }, &parts, now);
                 }
                 (ReaderEvent::Rewound { input, previous, version }, Some(replica)) => {
@@ -427,11 +424,10 @@ impl Engine {
             committed,
             self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max),
         );
+        replica.dataflow.is_congested = is_behind || self.fetches.has_unstarted_backlog();
         if self.fetches.has_backlog() {
             replica.postpone_background_work(now);
         }
-        replica.update_takeover(self.fetches.has_takeover_backlog(), now);
-        replica.dataflow.has_takeover_backlog |= is_behind;
         let reload_deadline =
             replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
@@ -564,7 +560,7 @@ impl Node for Engine {
         self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);
         for (link, fetch) in self.gateways.take_continued_fetches() {
-            self.fetches.add_fetch(&mut self.gateways, self.replica.as_mut(), link, fetch, now);
+            self.fetches.add_fetch(&mut self.gateways, link, fetch, now);
         }
         if self.gateways.links.values().any(|link| link.demand.is_advance_promised()) {
             self.reader.await_next_record(environment);

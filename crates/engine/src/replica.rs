@@ -38,8 +38,6 @@ pub(crate) const STORED_HISTORY_DURATION: Duration = Duration::from_secs(90);
 /// The recent events of all views take one part in this many of `EngineConfig::history_bytes_max`, in addition to it.
 const RECENT_EVENT_BYTES_DIVISOR: usize = 4;
 const POSTPONEMENT_DURATION: Duration = Duration::from_secs(1);
-/// A takeover ends this long after its first resume, or after its backlog.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 /// No deferred load starts while the store sorts this many inputs, which keeps those loads to about one core.
 const SORTING_COUNT_MAX: usize = 2;
 /// A record is overdue after this time, plus up to `HISTORY_SAMPLE_INTERVAL`.
@@ -72,7 +70,6 @@ pub(crate) struct Replica {
     pub unpublished_application: Option<Bytes>,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
-    takeover_end: Option<Instant>,
     /// Whether it has served views with all owned inputs loaded, and has since gained only the inputs that deploys added.
     is_serving_partitions: bool,
     pub metrics: EngineMetrics,
@@ -109,7 +106,6 @@ impl Replica {
             previous_deploy_version: deploy_version,
             unpublished_application: None,
             history_samples: VecDeque::new(),
-            takeover_end: None,
             is_serving_partitions: false,
             application,
             bases,
@@ -160,25 +156,6 @@ impl Replica {
         // The gateway may still have an application with more partitions.
         if partition.0 < schema.partition_count {
             self.inputs.lease_partition(reader, schema, partition, now);
-        }
-    }
-
-    /// Returns whether a resume in `partition` is part of a takeover, which starts in a partition without views.
-    pub fn register_resume(&mut self, partition: PartitionId, now: Instant) -> bool {
-        if !self.views.partition_view_counts.contains_key(&partition) {
-            self.dataflow.takeover_partitions.insert(partition);
-            self.takeover_end.get_or_insert(now + TAKEOVER_DURATION);
-        }
-        self.dataflow.takeover_partitions.contains(&partition)
-    }
-
-    /// `has_backlog` tells whether many resumes of the takeover have yet to start.
-    pub fn update_takeover(&mut self, has_backlog: bool, now: Instant) {
-        self.dataflow.has_takeover_backlog = has_backlog;
-        if has_backlog {
-            self.takeover_end = Some(now + TAKEOVER_DURATION);
-        } else if self.takeover_end.take_if(|end| *end <= now).is_some() {
-            self.dataflow.takeover_partitions.clear();
         }
     }
 

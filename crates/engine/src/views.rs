@@ -5,7 +5,7 @@ use std::sync::Arc;
 use livejoin_data::PartitionId;
 use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, Fetch, ResultChange, ViewEvent};
+use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
 use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -116,12 +116,6 @@ impl Views {
 
     pub fn get_query(&mut self, fingerprint: u64) -> &mut QueryState {
         self.queries.get_mut(&fingerprint).expect("a view ends before its query is removed")
-    }
-
-    /// Returns the partition whose streams the view of `fetch` reads, if any.
-    pub fn find_partition(&self, fetch: &Fetch) -> Option<PartitionId> {
-        let state = self.queries.get(&fetch.query_fingerprint).filter(|state| state.is_confined)?;
-        Some(state.query.get_partition(&fetch.parameters))
     }
 
     /// Returns whether the view reads no table, so that it has the same result or failure at every version.

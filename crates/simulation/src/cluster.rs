@@ -198,7 +198,7 @@ impl Cluster {
                     passive_delay,
                     merge_delay,
                     unmerged_bytes_max: history_bytes_max,
-                    unwritten_bytes_max: history_bytes_max.max(500),
+                    unwritten_bytes_max: config.unwritten_bytes_max.unwrap_or(history_bytes_max.max(500)),
                     queued_bytes_max: 500,
                     resume_bytes_max: config.resume_bytes_max.unwrap_or(usize::MAX),
                 };

@@ -45,6 +45,8 @@ pub struct SimulationConfig {
     pub record_bytes_max: usize,
     pub undo_bytes_max: usize,
     pub history_bytes_max: usize,
+    /// An engine pauses its inputs while more changes await its disk. If absent, it follows `history_bytes_max`.
+    pub unwritten_bytes_max: Option<usize>,
     pub pending_bytes_max: usize,
     /// The memory of the concurrent evaluations of resumes.
     pub resume_bytes_max: Option<usize>,
@@ -85,6 +87,7 @@ impl Default for SimulationConfig {
             record_bytes_max: 64 << 20,
             undo_bytes_max: 128 << 20,
             history_bytes_max: 256 << 20,
+            unwritten_bytes_max: None,
             resume_bytes_max: None,
             pending_bytes_max: 256 << 20,
             in_memory_probability: 0.25,
@@ -130,6 +133,7 @@ impl SimulationConfig {
             record_bytes_max: choose_value(random, &[3000, 20_000, default.record_bytes_max]),
             undo_bytes_max: choose_value(random, &[0, 2000, default.undo_bytes_max]),
             history_bytes_max: choose_value(random, &[500, 5000, default.history_bytes_max]),
+            unwritten_bytes_max: None,
             resume_bytes_max: None,
             pending_bytes_max: choose_value(random, &[1000, 10_000, default.pending_bytes_max]),
             in_memory_probability: default.in_memory_probability,

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use livejoin_cluster::Role;
+use livejoin_log::DiskLimits;
 use livejoin_primary::Request;
-use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults};
+use livejoin_simulation::{
+    Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults, measure_delays,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HISTORY_BYTES_MAX: usize = 2000;
@@ -118,4 +121,45 @@ fn move_no_view_while_an_index_is_sorted() {
 #[test]
 fn move_views_when_the_build_of_an_index_makes_no_progress() {
     assert!(count_moves_during_index_build(4 * SECOND) > 0);
+}
+
+/// The disks are too slow to merge the changes as they arrive, so the engines get room for all changes of the test.
+#[test]
+fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
+    const TEAM_COUNT: i64 = 16;
+    for seed in 1..9 {
+        let config = SimulationConfig {
+            engine_count: 2,
+            team_count: TEAM_COUNT,
+            tab_count: TEAM_COUNT as usize,
+            bursts_per_second: 3.0,
+            in_memory_probability: 0.0,
+            history_bytes_max: HISTORY_BYTES_MAX,
+            unwritten_bytes_max: Some(1 << 30),
+            ..SimulationConfig::default()
+        };
+        let mut simulation = Simulation::new(config, seed);
+        simulation.wait_until_ready();
+        let create_issue = |id: i64| {
+            Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, id % TEAM_COUNT), (Column::Priority, 1)])
+        };
+        simulation.writers.add_transaction(&mut simulation.history, (1..=8000).map(create_issue).collect());
+        simulation.run_for(10 * SECOND);
+        for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+            tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+        }
+        simulation.verify_convergence();
+        let engines = simulation.cluster.list_nodes(Role::Engine);
+        let disk_limits = DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) };
+        simulation.cluster.hosts[engines.clone()].iter().for_each(|host| host.disk.set_limits(Some(disk_limits)));
+        measure_delays(&mut simulation, 10 * SECOND);
+
+        simulation.cluster.crash_process(engines.start, false);
+        measure_delays(&mut simulation, 10 * SECOND);
+        // A pending delivery counts only once it has arrived.
+        heal_faults(&mut simulation);
+        simulation.verify_convergence();
+        let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
+        assert!(delay < disk_limits.job_delay, "seed {seed}: a delivery took {delay:?}");
+    }
 }

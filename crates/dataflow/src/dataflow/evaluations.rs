@@ -96,7 +96,7 @@ impl Dataflow {
         arrangements
             .iter()
             .for_each(|&arrangement| self.resources.arrangements[arrangement].readers.push(slot as Slot));
-        self.yield_instance(slot as Slot, tenant.clone());
+        self.scheduler.set_yielded(slot as Slot, tenant.clone());
         Ok(evaluation)
     }
 

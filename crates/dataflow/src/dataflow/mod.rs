@@ -11,10 +11,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use livejoin_data::{CLOCK_INPUT, Change, ChangeReader, InputId, PartitionId};
+use livejoin_data::{CLOCK_INPUT, Change, ChangeReader, InputId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_sql::{Application, Query};
-use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use self::costs::WorkSampler;
@@ -85,10 +84,8 @@ pub struct Dataflow {
     lanes: Lanes,
     views: Slab<ViewLocation>,
     scheduler: Scheduler,
-    /// The partitions whose views are being taken over from another engine. Their instances take turns like one tenant.
-    pub takeover_partitions: FxHashSet<PartitionId>,
-    /// While this is set, no live view ends for a change of its lane. The takeover delays every lane, and each new fetch.
-    pub has_takeover_backlog: bool,
+    /// While this is set, no live view ends for a change of its lane. A backlog of fetches or updates delays every lane.
+    pub is_congested: bool,
     evictor: Evictor,
     work_sampler: WorkSampler,
     paused_instance: Option<Slot>,
@@ -110,8 +107,7 @@ impl Dataflow {
             lanes: Lanes::default(),
             views: Slab::new(),
             scheduler: Scheduler::default(),
-            takeover_partitions: FxHashSet::default(),
-            has_takeover_backlog: false,
+            is_congested: false,
             evictor: Evictor::default(),
             work_sampler: WorkSampler::default(),
             paused_instance: None,
@@ -416,7 +412,7 @@ impl Dataflow {
             LaneChoice::New { lane, owner } => {
                 let instance = self.create_instance(plan, program, lane)?;
                 self.instances[instance].usage.owner = owner;
-                self.yield_instance(instance as Slot, tenant.clone());
+                self.scheduler.set_yielded(instance as Slot, tenant.clone());
                 instance
             }
         };

@@ -18,9 +18,6 @@ const QUANTUM: usize = 2048;
 /// Freeing a row is this many times cheaper than processing one.
 const FREED_ROWS_PER_FUEL: usize = 8;
 
-/// Pays for the turns of `Dataflow::takeover_partitions`.
-const TAKEOVER_TENANT: &str = "\0takeover";
-
 impl Dataflow {
     /// Runs the woken instances in round-robin order, and then the tenants with long work in turns, for about `fuel`
     /// rows. Returns whether work is left that needs no frontier to advance.
@@ -180,12 +177,7 @@ impl Dataflow {
         }
         // An instance that tenants share takes turns like one tenant. No tenant's name starts with a null character.
         let tenant = instance.get_tenant().cloned().unwrap_or_else(|| format!("\0{slot}").into());
-        self.yield_instance(slot, tenant);
-    }
-
-    pub(super) fn yield_instance(&mut self, slot: Slot, tenant: Tenant) {
-        let is_takeover = self.takeover_partitions.contains(&self.instances[slot as usize].plan.partition);
-        self.scheduler.set_yielded(slot, if is_takeover { TAKEOVER_TENANT.into() } else { tenant });
+        self.scheduler.set_yielded(slot, tenant);
     }
 
     fn await_rows(&mut self, slot: Slot) {
@@ -224,7 +216,7 @@ impl Dataflow {
             return true;
         };
         let ends_live_views = work.of_live_views >= work_min;
-        if ends_live_views && self.has_takeover_backlog {
+        if ends_live_views && self.is_congested {
             return true;
         }
         self.move_tenant(slot, &tenant, ends_live_views, sink);

@@ -275,29 +275,13 @@ fn replay_a_backlog_that_costs_less_than_computing_the_views_again() {
 }
 
 #[test]
-fn give_a_takeover_of_many_tenants_the_turns_of_one() {
-    const TAKEOVER_TENANT_COUNT: u32 = 100;
-    let mut tenants = Tenants::new(SEARCH);
-    tenants.put_issues(SMALL_PROJECT, -300..0);
-    tenants.run_until(|_| false);
-    let parameters = encode_row([LARGE_PROJECT.into(); 2]);
-    for partition in (1..=TAKEOVER_TENANT_COUNT).map(livejoin_data::PartitionId) {
-        tenants.dataflow.takeover_partitions.insert(partition);
-        let plan = PlanId { partition, ..tenants.get_plan() };
-        tenants.dataflow.create_view(plan, &parameters, &partition.0.to_string().into()).unwrap();
-    }
-    let view = tenants.open_view("bystander", SMALL_PROJECT, 1);
-    tenants.check_delay(view);
-}
-
-#[test]
-fn end_no_live_view_for_a_change_of_its_lane_during_a_takeover() {
+fn end_no_live_view_for_a_change_of_its_lane_during_a_backlog_of_fetches() {
     const BUSY_PROJECT: i64 = 3;
     let mut tenants = Tenants::new(SEARCH);
     tenants.open_view("small", SMALL_PROJECT, 0);
     (0..100).for_each(|term| _ = tenants.open_view("large", BUSY_PROJECT, term));
     tenants.run_until(|_| false);
-    tenants.dataflow.has_takeover_backlog = true;
+    tenants.dataflow.is_congested = true;
     (100_000..100_500).for_each(|id| tenants.put_issues(BUSY_PROJECT, id..id + 1));
     tenants.run_until(|_| false);
     assert_eq!(tenants.invalidated_views, []);

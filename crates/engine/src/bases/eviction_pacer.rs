@@ -16,7 +16,7 @@ const FULL_EVICTION_INTERVAL_FUEL: isize = 16_384;
 /// A full eviction ends the running sweep, and makes two more. It repeats after a pause while caches have no room.
 const FULL_EVICTION_SWEEP_COUNT: usize = 3;
 const FULL_EVICTION_PAUSE: Duration = Duration::from_secs(10);
-/// At least 10 s, which covers a takeover.
+/// At least 10 s, which covers a reconnect of all tabs.
 const POSTPONED_INTERVAL_COUNT_MAX: usize = 500;
 /// The estimated size of a row.
 const BYTES_PER_FUEL: usize = 128;

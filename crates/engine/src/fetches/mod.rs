@@ -3,7 +3,7 @@
 //! `FetchTable` owns the fetches and their states, and an `Attempt` advances one of them. This module wakes fetches and
 //! gives them their turns. No timer retries a fetch, so whatever ends a `Blocker` must reach `Fetches::apply_events`.
 //!
-//! Only a bounded number of fetches is in progress, so that a takeover or a reconnect storm finishes its views one after
+//! Only a bounded number of fetches is in progress, so that a cold start or a reconnect storm finishes its views one after
 //! the other, and leaves short queues for the updates and reads of live views.
 //!
 //! Large results are answered one at a time, with the same bytes for each waiting tenant. Each is encoded one slice per
@@ -21,7 +21,7 @@ mod table;
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId, MemoryPool, Priority};
-use livejoin_data::{InputId, PartitionId};
+use livejoin_data::InputId;
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::Fetch;
 use livejoin_reader::LogReader;
@@ -69,21 +69,9 @@ pub(crate) struct FetchContext<'a> {
 }
 
 impl Fetches {
-    pub fn add_fetch(
-        &mut self,
-        gateways: &mut Gateways,
-        replica: Option<&mut Replica>,
-        link: LinkId,
-        request: Fetch,
-        now: Instant,
-    ) {
+    pub fn add_fetch(&mut self, gateways: &mut Gateways, link: LinkId, request: Fetch, now: Instant) {
         let id = gateways.register_fetch(Subscriber { link, view: request.view }, request.request_id);
-        let mut fetch = PendingFetch::new(id, link, request, now);
-        if let Some(replica) = replica.filter(|_| fetch.request.resume.is_some()) {
-            let partition = replica.views.find_partition(&fetch.request);
-            fetch.takeover_partition = partition.filter(|partition| replica.register_resume(*partition, now));
-        }
-        self.table.insert_fetch(fetch);
+        self.table.insert_fetch(PendingFetch::new(id, link, request, now));
     }
 
     pub fn get_waiting_count(&self) -> usize {
@@ -95,9 +83,9 @@ impl Fetches {
         self.table.get_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
-    /// Returns whether many resumes of a takeover have yet to start.
-    pub fn has_takeover_backlog(&self) -> bool {
-        self.table.get_queue().get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN
+    /// Like `has_backlog`, but counts no standby, and no fetch that has started.
+    pub fn has_unstarted_backlog(&self) -> bool {
+        self.table.get_queue().get_new_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
     /// Yields the fetches that may need an input that is not loaded, starting with those that wait for one.
@@ -112,11 +100,6 @@ impl Fetches {
             Some(query.get_inputs(query.get_partition(&request.parameters)))
         };
         self.iter_blocked_fetches().filter_map(list_inputs).flatten().collect()
-    }
-
-    #[inline]
-    pub fn handle_change(&mut self, partition: PartitionId, version: Version) {
-        self.table.handle_change(partition, version);
     }
 
     pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version, may_precede_gap: bool, now: Instant) {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{LinkId, Priority};
-use livejoin_data::{InputId, PartitionId};
+use livejoin_data::InputId;
 use livejoin_dataflow::{Lane, PlanId, Tenant, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::view::Fetch;
@@ -24,8 +24,6 @@ pub(crate) struct PendingFetch {
     pub request: Fetch,
     pub(super) tenant: Tenant,
     pub(super) subscriber: Subscriber,
-    /// Present if it resumes in a partition that another engine has served.
-    pub(super) takeover_partition: Option<PartitionId>,
     pub received_at: Instant,
     /// When the engine began to work on it, which it does only once it has reached the fetch's version.
     pub(super) started_at: Option<Instant>,
@@ -39,7 +37,6 @@ impl PendingFetch {
             tenant: Tenant::from(std::mem::take(&mut request.tenant)),
             subscriber: Subscriber { link, view: request.view },
             request,
-            takeover_partition: None,
             received_at,
             started_at: None,
             resume_progress: ResumeProgress::default(),

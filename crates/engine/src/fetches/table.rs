@@ -8,7 +8,6 @@ use std::ops::Bound;
 use std::time::Instant;
 
 use livejoin_cluster::LinkId;
-use livejoin_data::PartitionId;
 use livejoin_dataflow::FairQueue;
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
@@ -84,11 +83,6 @@ impl FetchTable {
 
     pub fn get_queue(&self) -> &FetchQueue {
         &self.queue
-    }
-
-    #[inline]
-    pub fn handle_change(&mut self, partition: PartitionId, version: Version) {
-        self.queue.handle_change(partition, version);
     }
 
     pub fn insert_fetch(&mut self, fetch: PendingFetch) {

@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use livejoin_cluster::Role;
-use livejoin_log::DiskLimits;
 use livejoin_simulation::{
     Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults, measure_delays,
 };
@@ -51,27 +50,6 @@ fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigge
     simulation.verify_convergence();
     let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
     assert!(delay <= initial_delay + DELIVERY_DELAY_MAX, "{description}: {delay:?}, up from {initial_delay:?}");
-}
-
-#[test]
-#[should_panic(expected = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk")]
-fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
-    for seed in SEEDS {
-        let config = SimulationConfig {
-            team_count: 16,
-            in_memory_probability: 0.0,
-            history_bytes_max: 2000,
-            ..Default::default()
-        };
-        let simulation = start_simulation(config, seed, 8000);
-        let engines = simulation.cluster.list_nodes(Role::Engine);
-        for host in &simulation.cluster.hosts[engines.clone()] {
-            host.disk
-                .set_limits(Some(DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) }));
-        }
-        let description = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk";
-        check_added_delay(simulation, description, |simulation| simulation.cluster.crash_process(engines.start, false));
-    }
 }
 
 #[test]
