@@ -107,8 +107,7 @@ fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<
     // The reads of a backlog of fetches delay each other, which is no reason to move live views to another cold replica.
     let is_sorting = |input: &InputId| replica.bases.as_ref().is_some_and(|bases| bases.is_sorting(*input));
     let reads = replica.bases.iter().flat_map(Bases::list_awaited_inputs);
-    let waits =
-        missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.is_congested || is_sorting(input)));
+    let waits = missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.is_congested || is_sorting(input)));
     let mut stalls = BTreeMap::new();
     for (input, since) in waits.filter(|(_, since)| *since + DELAYED_STALL_MIN <= now) {
         let stall = stalls.entry(input).or_insert(Availability::Delayed);

@@ -26,6 +26,7 @@ use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
 use crate::replica::{Replica, STEP_ROW_COUNT};
+use crate::shedding::BusyPeriod;
 use crate::update_lag::{LagSample, LoadLevel, OVERDUE_PLAN_COUNT_MAX, UpdateLag};
 use crate::verification::Verification;
 use crate::views::end_subscription;
@@ -36,7 +37,7 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
 /// The standby views that end per sample of `UpdateLag`.
-const DROPPED_STANDBY_COUNT_MAX: usize = 1024;
+const DROPPED_STANDBY_COUNT_MAX: usize = 4096;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -73,6 +74,7 @@ pub struct Engine {
     loaded_partitions: LoadedPartitions,
     verification: Verification,
     update_lag: UpdateLag,
+    busy_period: BusyPeriod,
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
@@ -96,6 +98,7 @@ impl Engine {
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
             update_lag: UpdateLag::default(),
+            busy_period: BusyPeriod::default(),
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
@@ -377,13 +380,7 @@ impl Engine {
         if self.availability.report.refuses_standbys
             && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
         {
-            for subscriber in Vec::from_iter(gateways.iter_standbys().take(DROPPED_STANDBY_COUNT_MAX)) {
-                if let Some(id) = gateways.close_view(subscriber) {
-                    self.releases.release_subscriber(id, subscriber);
-                }
-                end_subscription(gateways, subscriber, EndCause::Invalidated);
-                self.metrics.dropped_standbys.inc();
-            }
+            replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX, |_| true);
         }
     }
 
@@ -425,6 +422,9 @@ impl Engine {
             self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max),
         );
         replica.dataflow.is_congested = is_behind || self.fetches.has_unstarted_backlog();
+        if let Some(version) = self.busy_period.record_step(has_plan_work, committed, now) {
+            replica.drop_lagging_standbys(reader, gateways, &mut self.releases, version);
+        }
         if self.fetches.has_backlog() {
             replica.postpone_background_work(now);
         }

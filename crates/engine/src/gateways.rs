@@ -348,10 +348,10 @@ impl Gateways {
         links.flat_map(|(&link, gateway)| gateway.views.keys().map(move |&view| Subscriber { link, view })).collect()
     }
 
-    pub fn iter_standbys(&self) -> impl Iterator<Item = Subscriber> {
+    pub fn iter_standbys(&self) -> impl Iterator<Item = (livejoin_dataflow::ViewId, Subscriber)> {
         self.links.iter().flat_map(|(&link, gateway)| {
             let standbys = gateway.views.iter().filter(|(_, link_view)| link_view.is_standby);
-            standbys.map(move |(&view, _)| Subscriber { link, view })
+            standbys.filter_map(move |(&view, link_view)| Some((link_view.view?, Subscriber { link, view })))
         })
     }
 

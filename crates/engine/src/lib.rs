@@ -28,6 +28,7 @@ mod replacements;
 mod replica;
 mod send_window;
 mod server;
+mod shedding;
 mod standbys;
 mod status;
 mod update_lag;

@@ -413,7 +413,7 @@ impl Replica {
             .chain(self.backlog.iter_frontiers())
     }
 
-    fn list_pending_plans<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = PendingPlan> + 'a {
+    pub fn list_pending_plans<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = PendingPlan> + 'a {
         self.dataflow.list_pending_plans(&self.backlog.get_applied_frontiers(reader)).collect::<Vec<_>>().into_iter()
     }
 

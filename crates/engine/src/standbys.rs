@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use livejoin_cluster::LinkId;
+use livejoin_data::PartitionId;
 use livejoin_dataflow::ViewId;
 use livejoin_progress::Version;
 use livejoin_protocol::view::{self, EndCause, Promotion, ViewEvent};
@@ -16,6 +17,7 @@ use rustc_hash::FxHashSet;
 
 use crate::gateways::{Gateways, Subscriber};
 use crate::recent_events::RecentEvent;
+use crate::releases::Releases;
 use crate::replica::Replica;
 use crate::views::end_subscription;
 
@@ -43,6 +45,38 @@ impl Replica {
         for promotions in self.promotions.0.values_mut() {
             promotions
                 .retain(|(promoting_link, promotion)| *promoting_link != link || !views.contains(&promotion.view));
+        }
+    }
+
+    /// Drops the standbys of the partitions that have a plan below `overdue_version`.
+    pub fn drop_lagging_standbys(
+        &mut self,
+        reader: &LogReader,
+        gateways: &mut Gateways,
+        releases: &mut Releases,
+        overdue_version: Version,
+    ) {
+        let plans = self.list_pending_plans(reader).filter(|pending| pending.complete_version < overdue_version);
+        let partitions = FxHashSet::from_iter(plans.map(|pending| pending.plan.partition));
+        if !partitions.is_empty() {
+            self.drop_standbys(gateways, releases, usize::MAX, |partition| partitions.contains(&partition));
+        }
+    }
+
+    /// Drops up to `count_max` standbys. One whose view the engine also serves costs nothing, and stays.
+    pub fn drop_standbys(
+        &mut self,
+        gateways: &mut Gateways,
+        releases: &mut Releases,
+        count_max: usize,
+        is_selected: impl Fn(PartitionId) -> bool,
+    ) {
+        let standbys = gateways.iter_standbys();
+        let selected = standbys.filter(|(id, _)| self.views.find_standby_partition(*id).is_some_and(&is_selected));
+        for (id, subscriber) in Vec::from_iter(selected.take(count_max)) {
+            releases.release_subscriber(id, subscriber);
+            end_subscription(gateways, subscriber, EndCause::Overloaded);
+            self.metrics.dropped_standbys.inc();
         }
     }
 

@@ -185,6 +185,12 @@ impl Views {
         }
     }
 
+    /// Returns `None` unless the view is only a standby. A view that reads no stream has partition 0, like its plan.
+    pub fn find_standby_partition(&self, id: ViewId) -> Option<PartitionId> {
+        let view = self.views[id.0 as usize].as_ref().filter(|view| view.is_standby)?;
+        Some(view.partition.unwrap_or(PartitionId(0)))
+    }
+
     pub fn update_standby_flag(&mut self, id: ViewId) {
         let Some(view) = &mut self.views[id.0 as usize] else { return };
         let is_standby = !view.subscribers.iter().any(|(_, receives_deltas)| *receives_deltas);

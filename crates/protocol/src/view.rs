@@ -307,4 +307,6 @@ pub enum EndCause {
     QueryChanged,
     /// Evaluation failed at `version`, for example by division by zero or a limit. The subscriptions end.
     Failed { version: Version, code: String, message: String },
+    /// The engine has dropped a standby for lack of time or memory.
+    Overloaded,
 }

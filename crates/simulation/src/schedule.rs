@@ -174,6 +174,7 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
         ("resumes from the log", engine.log_resumes.get()),
         ("suspended subscriptions", gateway.suspensions.get()),
         ("promotions", engine.promotions.get()),
+        ("dropped standbys", engine.dropped_standbys.get()),
         ("refused promotions", engine.refused_promotions.get()),
         ("moved views", gateway.moved_views.get()),
         ("merged deltas", gateway.merges.get()),

@@ -149,6 +149,8 @@ fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
             tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
         }
         simulation.verify_convergence();
+        // The standbys open at the next ticks.
+        simulation.run_for(SECOND);
         let engines = simulation.cluster.list_nodes(Role::Engine);
         let disk_limits = DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) };
         simulation.cluster.hosts[engines.clone()].iter().for_each(|host| host.disk.set_limits(Some(disk_limits)));

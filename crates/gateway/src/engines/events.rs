@@ -116,7 +116,7 @@ fn apply_event(
         // A connection that waits for the view is woken by the end of this batch.
         ViewEvent::Released { .. } => context.links[link].views.release_view(id),
         ViewEvent::Ended { cause, .. } => match cause {
-            EndCause::Invalidated | EndCause::QueryChanged => readers.reopen_view(None),
+            EndCause::Invalidated | EndCause::QueryChanged | EndCause::Overloaded => readers.reopen_view(None),
             EndCause::FrontierViolation => readers.reopen_view(Some(ResetReason::FrontierViolation)),
             EndCause::Failed { version, code, message } => {
                 readers.fail_view(Failure { version, error: ClientError { code, message } });

@@ -19,7 +19,7 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::view::{Batch, BatchPart, FetchKind, Handle, LogContext, ResultChange, ViewEvent};
+use livejoin_protocol::view::{Batch, BatchPart, EndCause, FetchKind, Handle, LogContext, ResultChange, ViewEvent};
 use serde_json::json;
 
 use self::cursors::{CursorContext, CursorTable, Failure, ViewReaders, is_result_discarded};
@@ -130,19 +130,22 @@ impl Engines {
                 }
                 handle_event(&mut self.get_readers(key), link_key, event, now);
             } else if let Some(key) = link.standbys.find_key(event.get_view()) {
-                self.handle_standby_event(key, link_key, &event);
+                self.handle_standby_event(key, link_key, &event, now);
             }
         }
         Some(link_key)
     }
 
-    fn handle_standby_event(&mut self, key: ViewKey, link: LinkKey, event: &ViewEvent) {
+    fn handle_standby_event(&mut self, key: ViewKey, link: LinkKey, event: &ViewEvent, now: Instant) {
         match *event {
             ViewEvent::StandbyOpened { lane, version, .. } => {
                 self.views.open_standby(&mut self.links, key, link, lane, version);
                 self.moves.request_immediate_review(key);
             }
-            ViewEvent::Ended { .. } => {
+            ViewEvent::Ended { ref cause, .. } => {
+                if *cause == EndCause::Overloaded {
+                    self.links[link].standbys.record_overload(self.views[key].get_spec().partition, now);
+                }
                 self.views.close_standby(&mut self.links, key, link);
                 self.moves.request_retry(key);
             }

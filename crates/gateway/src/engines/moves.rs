@@ -174,7 +174,13 @@ impl Moves {
             Some(StandbyState::Open { .. }) => views.close_other_standbys(links, key, Some(target)),
             Some(StandbyState::Requested) => {}
             None if !links[target].frontier.has_batch() => self.request_review(key),
-            None if links.router.get_availability(&address, view.get_spec()) == Availability::Current => {
+            None if links[target].standbys.is_overloaded(view.get_spec().partition, environment.get_time()) => {
+                self.request_retry(key);
+            }
+            // An engine defers the loads of a failed one, which usually returns. A drain waits for them, so its fetches start them.
+            None if links.router.get_availability(&address, view.get_spec()) == Availability::Current
+                || view.get_standbys().iter().any(|it| links.router.is_draining(links[it.link].get_address())) =>
+            {
                 views.request_standby(links, key, target);
             }
             None => self.request_retry(key),

@@ -95,3 +95,26 @@ fn open_a_dropped_standby_again_and_close_it_with_its_view() {
     cluster.run_for_ms(110);
     assert_eq!((cluster.metrics.standby_views.get(), list_standby_engines(&cluster).len()), (0, 0));
 }
+
+#[test]
+fn back_off_from_an_overloaded_engine_except_to_move_a_view() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    let drop_standby = |cluster: &mut Cluster| {
+        let standby_links = cluster.network.links.values_mut().filter(|link| link.engine_index != engine_index);
+        standby_links.for_each(|link| link.end_views("items", 0, &EndCause::Overloaded));
+    };
+    drop_standby(&mut cluster);
+    cluster.run_for_ms(59_000);
+    assert_eq!(cluster.metrics.standby_views.get(), 0);
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.metrics.standby_views.get(), 1);
+
+    drop_standby(&mut cluster);
+    cluster.run_for_ms(110);
+    cluster.members[engine_index].state = MemberState::Draining;
+    cluster.announce_members();
+    commit_for_ms(&mut cluster, 0, 500);
+    cluster.assert_current(client);
+    assert_ne!(cluster.find_serving_engine(0), engine_index);
+    assert_eq!(cluster.metrics.fetches.get(), 1);
+}

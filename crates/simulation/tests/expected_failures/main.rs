@@ -6,7 +6,6 @@ mod large_results;
 mod resume_delays;
 mod resume_resets;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use livejoin_cluster::Role;
@@ -16,10 +15,6 @@ use livejoin_simulation::{
 use livejoin_test_network::LinkLimits;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// The limit for an engine's failover.
-const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(3);
-/// Each engine draws its settings from the seed, and only some of them show a delay at this scale.
-const SEEDS: Range<u64> = 1..49;
 
 /// Inserts `issue_count` issues, and subscribes one tab to the issue counts of each team.
 fn start_simulation(config: SimulationConfig, seed: u64, issue_count: i64) -> Simulation {
@@ -37,19 +32,6 @@ fn start_simulation(config: SimulationConfig, seed: u64, issue_count: i64) -> Si
     }
     simulation.verify_convergence();
     simulation
-}
-
-/// Asserts that `apply_trigger` adds at most `DELIVERY_DELAY_MAX` to the slowest delivery.
-#[track_caller]
-fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigger: impl FnOnce(&mut Simulation)) {
-    let initial_delay = measure_delays(&mut simulation, 10 * SECOND).delivery;
-    apply_trigger(&mut simulation);
-    measure_delays(&mut simulation, 10 * SECOND);
-    // A pending delivery counts only once it has arrived.
-    heal_faults(&mut simulation);
-    simulation.verify_convergence();
-    let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
-    assert!(delay <= initial_delay + DELIVERY_DELAY_MAX, "{description}: {delay:?}, up from {initial_delay:?}");
 }
 
 #[test]

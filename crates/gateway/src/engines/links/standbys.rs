@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use livejoin_data::PartitionId;
 use livejoin_protocol::view::{Promotion, ViewId, ViewRequest};
 use rustc_hash::FxHashMap;
 
@@ -10,6 +11,9 @@ use crate::engines::ViewKey;
 
 /// After this time a fetch no longer counts as in flight, so that slow views do not block the others.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// For this long after an engine has dropped a standby for lack of capacity, its partition gets none there, except to move a view.
+const OVERLOAD_BACKOFF: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct LinkStandbys {
@@ -20,6 +24,8 @@ pub struct LinkStandbys {
     queued_ids: BTreeSet<ViewId>,
     /// The time at which each fetch in flight was sent.
     sent_times: BTreeMap<ViewId, Instant>,
+    /// The end of each partition's `OVERLOAD_BACKOFF`.
+    backoff_ends: FxHashMap<PartitionId, Instant>,
     /// The requests since the last `send_requests`. A view that is in both was demoted first.
     demotions: Vec<ViewId>,
     promotions: BTreeMap<ViewId, Promotion>,
@@ -61,6 +67,14 @@ impl LinkStandbys {
 
     pub(super) fn expire_fetches(&mut self, now: Instant) {
         self.sent_times.retain(|_, sent_at| now < *sent_at + ADMISSION_TIMEOUT);
+    }
+
+    pub fn record_overload(&mut self, partition: PartitionId, now: Instant) {
+        self.backoff_ends.insert(partition, now + OVERLOAD_BACKOFF);
+    }
+
+    pub fn is_overloaded(&self, partition: PartitionId, now: Instant) -> bool {
+        self.backoff_ends.get(&partition).is_some_and(|end| now < *end)
     }
 
     /// Returns whether the engine knows the view.
