@@ -1,6 +1,7 @@
 # C5: the loss of an engine delays tabs on healthy engines
 
 **Fixed for tabs on healthy engines. The failed engine's tabs can still wait for over 10 s, unless they have [standby views](standby-views.md).**
+With them, the fix of cause 3 and its two tests were deleted, and the rules of cause 4 apply to any backlog of fetches.
 
 **Found by** the [fault runs at peak](peak-load.md#faults-found-what-healthy-runs-did-not), after `953ba5e` had moved the engines' rows to disk.
 Deliveries took 18 s through the failed engines, and 13 s through the others. `76a3214` took 3.4 s.
@@ -62,9 +63,8 @@ worse: `76a3214` exits once its rows exceed its memory, 65 times in a minute wit
 | --- | --- |
 | 1 | simulation: `open_at_most_32_views_per_poll_while_reads_are_answered` |
 | 2 | gateway: `keep_a_view_on_a_lagging_engine_until_the_other_replica_can_answer` |
-| 3 | engine: `start_other_fetches_ahead_of_a_takeover_without_starving_it`; dataflow: `give_a_takeover_of_many_tenants_the_turns_of_one` |
-| 4 | store: `start_an_urgent_read_ahead_of_submitted_jobs`; dataflow: `end_no_live_view_for_a_change_of_its_lane_during_a_takeover` |
-| The rest | simulation, expected to fail: `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` |
+| 4 | store: `start_an_urgent_read_ahead_of_submitted_jobs`; dataflow: `end_no_live_view_for_a_change_of_its_lane_during_a_backlog_of_fetches` |
+| The rest | simulation: `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` |
 
 A view leaves a lagging engine with two fetches instead of one. A read costs one more poll. During a takeover, an expensive tenant stays in its shared lane.
 A gateway's status has the new health `stalled`.

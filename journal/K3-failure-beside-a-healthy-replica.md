@@ -11,3 +11,5 @@ The delays without a fault were not reproduced. In over 20 runs for C5, each 3 t
 short to refute them. A later attempt simulated 48 clusters without a fault for 60 s each, with 16 tabs, rows on disk, and a history so short that merges and
 evictions ran all the time. No delivery took over 10 ms. The simulation has no contention for CPU or the disk, so it excludes only a cause in the protocols.
 In 120 s of `livejoin bench --scale 0.02 --history-scale 0 --engines 2` on four cores, the slowest of 1.2M deliveries took 0.15 s. Without a trigger or a cause, they have no expected failure.
+
+**Fixed** by [standby views](standby-views.md#tests). What remains without a standby is C5.

@@ -236,7 +236,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | C5 | **partly fixed** | [the loss of an engine delays tabs on healthy engines](C5-takeover-delays-healthy-engines.md) |
 | K1 | limit | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
 | K2 | fixed | [drains time out in a rolling restart of engines](K2-drain-timeout.md) |
-| K3 | **partly fixed** | [one engine fails beside a healthy replica](K3-failure-beside-a-healthy-replica.md) |
+| K3 | fixed | [one engine fails beside a healthy replica](K3-failure-beside-a-healthy-replica.md) |
 | K4 | **open** | [whole resets miss the 2 s limit on a slow link](K4-whole-resets.md) |
 | K5 | **partly fixed** | [tabs waited during a rolling restart of full gateways](K5-full-gateways.md) |
 | K6 | fixed | [a standby that is behind takes over](K6-lagging-standby.md) |

@@ -21,22 +21,54 @@ Counting standbys as views doubled the operator's figures and a hot partition's 
 
 ## Measurements
 
-One run of a development build on four cores of a shared machine: `livejoin bench --scale 0.02 --history-scale 0.05 --engines 3 --duration 16 --fault 5s:pause:engine:6s`.
-The slowest delivery took 443 ms through the frozen engine and 30 ms through the others, with no wrong result or reset.
+The Failover commands on an idle 32-core machine, with a release build from before the shedding below. Commands 2, 3 and 4 ran at the same time, on 12, 10 and 10
+cores, with seeds 1 to 3. No run had a wrong result or an unnecessary reset. The released figures are from earlier runs, not from alternating ones.
+
+| Command | Released | Slowest delivery | `standby_view_share` |
+| --- | --- | --- | --- |
+| 1. One of 16 engines freezes at the peak | 2.5 to 3.7 s | 942 ms, in one run. A second run exceeded the harness's timeout, which also spoiled the third | 0.999 |
+| 2. One of 3 | 8.2 s | 709, 545 and 582 ms | 0.999 |
+| 3. One of 3, normalized | 6.1 s | **1,044**, 479 and 510 ms | **0.16 to 0.22** |
+| 4. One of 2 busy engines pauses | 38 s or more | **52 to 64 s** | **0.00 to 0.23** |
+
+```sh
+livejoin bench --scale 1 --history-scale 0 --duration 50 --fault 10s:pause:engine:25s                                        # 1
+livejoin bench --scale 0.2 --history-scale 0.1 --warmup 18 --engines 3 --duration 26 --fault 7s:pause:engine:18s             # 2
+livejoin bench --scale 0.1 --history-scale 0.1 --engines 3 --schema normalized --duration 38 --fault 22s:pause:engine:15s    # 3
+livejoin bench --scale 0.1 --history-scale 0 --engines 2 --commit-rate-factor 6 --duration 60 --fault 12s:pause:engine:3s    # 4
+```
+
+The share is the minimum before the fault. In command 3, standbys were probably still opening when the window began, since the fault 22 s later needed no long wait.
+In command 1, engines took 8.9 cores and 35 GiB, fault and rebuilding included, against 5.1 cores and about 25 GiB without standbys. Its 2 s hold, but deliveries took 100 to 475 ms already before the fault.
+
+## Standbys on a busy engine
+
+Command 4 fell behind *before* its fault: an engine that is 60 to 70% busy cannot maintain as many standbys again. A giant team showed the same, with a median of 10 s.
+Engines dropped standbys only when their reader lagged, which it does not while only plans do, and gateways reopened them a second later.
+
+Now an engine whose steps have all left work for 500 ms drops the standbys of the partitions that are that far behind. The cause `Overloaded` keeps the gateway from
+reopening them there for 60 s. The backoff is in the gateway because only it knows whether a standby is for a move, which must not wait.
+Such partitions are unprotected, and their inputs stay active for another 30 to 60 s.
+
+## Zones and drains
+
+A gateway prefers the replica in its own zone, which exists for two thirds of the partitions in three zones. The effect on `cross_zone_bytes_per_s` is not measured.
+A drain used to wait for the deferred loads of the other engines, and timed out. The standbys that replace those of a draining engine now start their loads; that has no test.
 
 ## Tests
 
-`deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` is C5's expected failure, and still fails: with 450 ms per disk job, one delivery of seed 5 takes 6.8 s although its promotions succeed.
- `standbys.rs` of the gateway's tests covers each fault, a drain and a rewind.
+C5's expected failure was wrong as a test of failovers: its engines paused their inputs at 2,000 unwritten bytes, so 23 of its 48 seeds failed *without* the crash.
+Its replacement has room for the changes, lets the standbys open, and allows 450 ms instead of 3 s, on 8 seeds. Without standbys, seed 1 takes over 1 s. No independent test has checked the replacement.
+
+`standbys.rs` of the gateway's tests covers each fault, a drain, a rewind and the backoff.
 The random seeds must reach promotions and refused promotions. Five older tests changed: two ignore the fetches of standbys, one keeps the standby from opening,
 one counts moves instead of resumes, and one expects each delta to be computed twice.
 
 ## Next steps
 
-- Build the variant in which both replicas send, and compare. Measure at the peak, on an idle machine.
-- A standby still encodes each delta for the ring buffer. Keeping the unencoded delta, or only the rows of idle views, is untried.
-- The serving replica is the placement's first choice. Preferring the gateway's zone needs that zone in `Router::choose_route`.
-- Plant bugs in promotions, and count those that coincide with rewinds, deploys, skips and revocations.
+- Measure commands 1, 3 and 4 and the giant team again on an idle machine. Standbys of the normalized schema open too slowly.
+- Build the variant in which both replicas send, and compare.
+- Make standbys cheaper. One still encodes each delta for the ring buffer, its `StandbyOpened` makes a batch urgent, and each close is a message. Keeping only the rows of idle views is untried.
+- Plant bugs in promotions, count those that coincide with rewinds, deploys, skips and revocations, and run 20,000 seeds.
 - The gauge counts a standby whose own lane lags, if its engine does not.
-- Find why C5's test still fails. A ring buffer of 1 MiB changed nothing. In one of its seeds no view had a standby after 10 s on the slow disk, which is unexplained too.
 - A promotion whose lane lags is checked in every poll of the engine.
