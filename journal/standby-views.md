@@ -50,6 +50,9 @@ Now an engine whose steps have all left work for 500 ms drops the standbys of th
 reopening them there for 60 s. The backoff is in the gateway because only it knows whether a standby is for a move, which must not wait.
 Such partitions are unprotected, and their inputs stay active for another 30 to 60 s.
 
+One run each on a shared machine, of command 4 with `--scale 0.03` and a `--commit-rate-factor` of 12 and 10: the shedding alone still collapsed, with 30 s. Together with
+[skips of overdue records](admission.md), the slowest delivery took 1.3 s, and a third of one engine's standbys were dropped. The runs differ in load, so they do not show what each change gains.
+
 ## Zones and drains
 
 A gateway prefers the replica in its own zone, which exists for two thirds of the partitions in three zones. The effect on `cross_zone_bytes_per_s` is not measured.
