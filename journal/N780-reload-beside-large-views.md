@@ -17,4 +17,6 @@ then grew by only 8 MiB, but the mappings by 29 MiB, and three of three runs abo
 **State.** Open. The pressure would have to follow the mappings, but those grow by whole arenas of 128 MiB or more long before their memory is used. A `--memory-bytes-max`
 of at most three quarters of `RLIMIT_DATA` leaves the observed margin.
 
-**Test.** The expected failure `shorten_the_load_queue_while_memory_is_low` in `crates/engine`. It shows only the queue, not the abort.
+The pool has since been limited to 70% of the budget, and the load's queue shrinks with its free bytes. The case has not been repeated on real processes.
+
+**Test.** `shorten_the_load_queue_while_memory_is_low` in `crates/engine` shows only the queue, not the abort.

@@ -18,6 +18,9 @@ That time follows the views, and not the table: under 0.5 s for 10,000 small vie
 disk is full, if `--in-memory` is short of memory, or if the kept records exceed `--pending-bytes-max`. A query that reads the new
 column waits for the load, and [so can its connection](K14-lagging-view.md).
 
+With standbys, one run of `--scale 0.02 --engines 2 --fault 2s:deploy:DIR` on a shared machine read a further column of 800,000 issues. The slowest delivery of an unchanged query took 0.69 s,
+without a reset, and all inputs were replaced after 18 s. A deploy still shows no progress, and is not refused for lack of room.
+
 **Tests.** In `crates/simulation`: `deliver_to_unchanged_queries_while_a_further_column_is_loaded` and
 `keep_results_exact_after_a_fault_during_the_load_of_a_further_column`, which also passed with 400 seeds. In `crates/dataflow`:
 `refuse_a_column_that_the_base_has_dropped_since_an_earlier_deploy`. Expected to fail: `keep_unchanged_views_open_while_a_further_column_is_loaded`.

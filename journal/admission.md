@@ -1,7 +1,7 @@
 # Admission and the memory pool
 
 **Problem.** An overload outlasted its cause. Memory was a sample of the resident size, which stays high while the allocator keeps freed pages, so a timer
-admitted work again. Standby views add a kind of work that must yield to all others. **The memory half is built. Recovery from a surge of commits is not improved.**
+admitted work again. Standby views add a kind of work that must yield to all others. **One engine now recovers from a surge of commits in 8 s, in one run. The targets for a surge and for a cold start are not shown to be met.**
 
 ## Memory
 
@@ -13,8 +13,8 @@ The allocator counts live bytes, in batches of 64 KiB per thread. `MemoryPool` a
 | The sample, plus the reservations since | Not built. It still never falls |
 | Live bytes, with 30% of the budget left for fragmentation | Chosen. A heap profile of the benchmark had about 23% of an engine's memory not live |
 
-A buffer may hold a sixth of the free bytes, so buffers shrink without a threshold. Only the history follows that rule continuously. `Bases`, `PastResults`, `Replacements` and the
-evaluation slots still use the three levels of `MemoryPressure` and their own divisors; the levels now come from the pool. No product code holds a reservation yet.
+A buffer may hold a sixth of the free bytes, so buffers shrink without a threshold. The history, the cache, the load queue and the unwritten changes follow that rule, which replaced
+the three levels of `MemoryPressure`. The evaluations of [resumes](resumes-with-as-of.md) hold reservations.
 
 ## Order
 
@@ -50,10 +50,36 @@ These are single runs of development builds on a shared machine, with `--history
 Polls fell to 15 per second, 12,000 fetches queued, and 3,300 resumes read the log, against none before. The likely cause is that views which ended then waited until their resume points had left the history.
 So delaying a resume makes it more expensive. An earlier variant ran further steps only while woken plans remained; it also had 4,200 such resumes, and no valid control.
 
+## Combining overdue records
+
+After 30 s at twice the capacity, a replay needs over 30 s, so a backlog must cost less than live commits. A skip does that only for a few small views: it computes
+all views of its lane again, and needs 16,384 rows of replay first. A lane whose next record has waited for 250 to 500 ms now applies its records as one, and reports a gap.
+
+These are single runs on a shared machine with a load average of 60 to 100: `--scale 0.02 --history-scale 0 --fault 4s:surge:commits:10:20s`, with one engine on a quarter of a core.
+That is about 1.6 times its capacity. No result was wrong.
+
+| Variant | Current again | Slowest delivery |
+| --- | ---: | ---: |
+| Skips without that minimum, and three of four polls only read the log | 16.4 s | 34 s |
+| Combined records, and those polls (`experiments/log-before-plans.patch`) | 9.1 s | 25 s |
+| Combined records alone: chosen | 8.1 s | 16 s |
+
+The unchanged code was run only with two engines, at 8 times the commits: 27 s. Giving the log priority was a wrong guess: reading takes about 35% of the time and nearly keeps up.
+
+**Two engines** lagged in turns, and the gateways promoted all views back and forth: up to 39,000 promotions per engine in 4 s, also after the last commit. An engine now reports that it is busy while it is
+behind or has 32 overdue lanes, and for as long afterwards, up to 5 s. It then takes no views of an engine that only lags. That has unit tests, but **no valid measurement**: in two runs
+the write path was starved, and in one at `--scale 0.1` the engines were saturated before the surge and did not recover. The first still had one exchange of all views.
+
+| Other cases, with combined records, on that machine | Options | Outcome |
+| --- | --- | --- |
+| All engines restart, and all tabs reconnect | `--scale 0.15 --engines 3` | **Not current after 35 s.** The shares are now even. Each engine answered 2,000 resumes per second on 0.7 cores |
+| 10 times the churn for 30 s | `--scale 0.02 --history-scale 0.1 --engines 3` | Current after 6.2 s |
+| One engine freezes, and another is killed 1 s later | The same run | The slowest deliveries took 0.55 s and 6.1 s |
+| All tabs reconnect | The same run | Current after 6.7 s |
+
 ## Next steps
 
-1. Keep a lagging plan's history, or let the plan skip, instead of ending its views. Then measure the patch's changes one at a time, and never throttle resumes.
-2. Move no view between two engines that both lag, and send an unanswered view to its own engine once that is ready.
-3. A gateway stops counting a fetch after 200 ms, so an engine's queue reached 9,000. Let the engine grant the credit.
-4. Delete `MemoryPressure`, and the takeover classes of `FetchQueue` once standbys serve failovers.
-5. A link for large bodies is not started, so N471, N541, N651 and N655 are open.
+1. Measure the surge and the cold start on an idle machine. Old tokens and many views per user are tested only in the simulation.
+2. A cold start is bound by about 350 µs per resume on that machine, and a poll starts at most 32. A resume of an unchanged partition could be confirmed before its view is built.
+3. A lane that has left the history still ends its views. It could skip, but it is usually within a task at that moment.
+4. A gateway stops counting a fetch after 200 ms, so an engine's queue reached 35,000. Let the engine grant the credit.

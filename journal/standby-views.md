@@ -67,6 +67,12 @@ Its replacement has room for the changes, lets the standbys open, and allows 450
 The random seeds must reach promotions and refused promotions. Five older tests changed: two ignore the fetches of standbys, one keeps the standby from opening,
 one counts moves instead of resumes, and one expects each delta to be computed twice.
 
+## Independent test
+
+A model that did not write this recorded clients for 150 s under 24 random faults, with rewinds, failovers and deploys: all 172,245 compared results held. It also ran the benchmark with two
+engines lost 1 s apart, with a deploy of a further column, and with surges. No result was wrong, and none was reset. One thing broke: two overloaded engines
+[exchanged all views repeatedly](admission.md#combining-overdue-records).
+
 ## Next steps
 
 - Measure commands 1, 3 and 4 and the giant team again on an idle machine. Standbys of the normalized schema open too slowly.
