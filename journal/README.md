@@ -65,6 +65,8 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The TypeScript client](typescript-client.md)
 - [Optimistic writes](optimistic-writes.md), with V7 and V8
 - [Server-sent events](server-sent-events.md)
+- [Server rendering, cached results and `livejoin dev`](server-rendering.md)
+- [Cost by query and tenant](cost-accounting.md)
 - [The demo's web page](demo-page.md)
 
 ## The cluster

@@ -24,9 +24,6 @@ const PAYER_COUNT_MAX: usize = 4096;
 /// One sample is taken per this many bytes of deltas.
 const SAMPLE_BYTES: usize = 4096;
 
-/// Encoding this many bytes counts as one row of work.
-const BYTES_PER_ROW: usize = 256;
-
 /// An estimate of the operator state and the result for one row of a lane.
 const LANE_ROW_BYTES: u64 = 64;
 
@@ -95,11 +92,6 @@ impl CostMeter {
         let usage = self.get_usage((fingerprint, Some(tenant.clone())));
         usage.sent_bytes += sent_bytes;
         usage.fetch_duration_max = usage.fetch_duration_max.max(duration);
-        self.work_samples.push(WorkSample {
-            fingerprint,
-            tenant: Some(tenant.clone()),
-            row_count: 1 + sent_bytes / BYTES_PER_ROW,
-        });
     }
 
     /// Divides `duration`, in which plans ran and fetches were answered, among the samples since the last call.

@@ -3,6 +3,7 @@
 use livejoin_data::InputId;
 
 use super::Dataflow;
+use crate::view::BYTES_PER_WORK;
 use crate::{PlanId, Tenant, ViewId};
 
 /// One sample is taken per this many rows of work, so a run is sampled with a probability that follows its work.
@@ -24,6 +25,17 @@ pub(super) struct WorkSampler {
     samples: Vec<WorkSample>,
 }
 
+impl WorkSampler {
+    /// Returns the weight of a sample, if one is due.
+    #[inline]
+    fn add_work(&mut self, work: usize) -> Option<usize> {
+        self.unsampled_row_count += work;
+        let row_count = self.unsampled_row_count / SAMPLE_ROW_COUNT * SAMPLE_ROW_COUNT;
+        self.unsampled_row_count -= row_count;
+        (row_count > 0 && self.samples.len() < SAMPLE_COUNT_MAX).then_some(row_count)
+    }
+}
+
 pub struct LaneSize<'a> {
     pub plan: PlanId,
     /// `None` if several tenants share the lane.
@@ -36,13 +48,17 @@ impl Dataflow {
     /// Counts a run of `instance`. In a shared lane, the tenant of `last_view`, which had the run's last event, pays for it.
     #[inline]
     pub(super) fn sample_work(&mut self, instance: usize, last_view: Option<ViewId>, work: usize) {
-        self.work_sampler.unsampled_row_count += work + 1;
-        let row_count = self.work_sampler.unsampled_row_count / SAMPLE_ROW_COUNT * SAMPLE_ROW_COUNT;
-        self.work_sampler.unsampled_row_count -= row_count;
-        if row_count > 0 && self.work_sampler.samples.len() < SAMPLE_COUNT_MAX {
+        if let Some(row_count) = self.work_sampler.add_work(work + 1) {
             let instance = &self.instances[instance];
             let tenant = instance.get_tenant().or_else(|| Some(self.find_view_payer(last_view?)?.1)).cloned();
             self.work_sampler.samples.push(WorkSample { fingerprint: instance.plan.fingerprint, tenant, row_count });
+        }
+    }
+
+    /// Counts the caller's encoding of a result of `encoded_bytes`.
+    pub fn sample_encoding(&mut self, fingerprint: u64, tenant: &Tenant, encoded_bytes: usize) {
+        if let Some(row_count) = self.work_sampler.add_work(1 + encoded_bytes / BYTES_PER_WORK) {
+            self.work_sampler.samples.push(WorkSample { fingerprint, tenant: Some(tenant.clone()), row_count });
         }
     }
 

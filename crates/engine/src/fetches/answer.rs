@@ -63,6 +63,7 @@ pub(super) fn send_answer(context: &mut FetchContext<'_>, fetch: &PendingFetch, 
         FetchKind::Reset(_) => metrics.resets.inc(),
     };
     replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
+    replica.dataflow.sample_encoding(fetch.request.query_fingerprint, &fetch.tenant, change.body.get_size_bytes());
     let duration = environment.get_time() - fetch.received_at;
     replica.cost_meter.count_fetch(
         fetch.request.query_fingerprint,
