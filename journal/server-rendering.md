@@ -13,4 +13,6 @@ The compact protocol names rows by index, so a one-shot answer needed only its `
 | How `dev` watches files | It reads them every 100 ms, and waits for two equal reads | File notifications: a dependency, and editors replace files in several steps |
 | The slot after `dev`'s state is deleted | An unused slot named `livejoin_dev...` is dropped | Dropping any slot, which could be that of a stopped production cluster |
 
+With `examples/boards` on a shared machine, three edits took 0.8 to 1.1 s from the save to the deploy on the gateway and the new types.
+
 **Not done.** Nobody without knowledge of the code has built an application from the docs. The example is installed outside the checkout in its test, but its author wrote it.
