@@ -26,6 +26,9 @@ A response without a commit is detected by the staleness promise: a round trip t
 
 **Tests.** `mutations.test.ts` scripts the orders of arrival. `optimistic.test.ts` checks every DOM state and frame in Chromium against a cluster.
 
+**Independent test.** A model that had not written the code ran 6,034 mutations with the real client on PostgreSQL, through 38 kills, pauses and drains of every role and 15 deploys that changed
+columns. No render had a doubled or missing row or a wrong count, and no mutation was rejected. It tried no rewind.
+
 ## V7 and V8
 
 The demo now ignores Escape during a composition, keeps a failed edit after its panel closes and marks the card, shows the card's title while its details wait, and says when the
