@@ -107,7 +107,7 @@ fn list_minimal_messages() -> impl Iterator<Item = Message> {
 }
 
 /// Returns the messages that a loaded cluster sends during and after some faults.
-fn record_messages(random: &mut StdRng) -> Vec<Message> {
+pub fn record_messages(random: &mut StdRng) -> Vec<Message> {
     let (mut simulation, mut injector) = (crate::start_simulation(random), Injector::default());
     simulation.recorded_messages = Some(Vec::new());
     simulation.run_for(Duration::from_secs(1));

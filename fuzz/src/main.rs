@@ -7,6 +7,7 @@ mod frames;
 mod log_entries;
 mod log_files;
 mod mutation;
+mod results;
 mod store_files;
 mod values;
 
@@ -21,6 +22,8 @@ use rand::prelude::*;
 enum Target {
     /// Frames and messages between nodes
     Frames,
+    /// Changes of results, and compact messages to clients
+    Results,
     /// Encoded rows and changes
     Rows,
     /// The text and JSON forms of values, as in parameters and transactions
@@ -50,6 +53,7 @@ fn run_seed(target: Target, seed: u64) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
     match target {
         Target::Frames => frames::fuzz_frames(random),
+        Target::Results => results::fuzz_results(random),
         Target::Rows => values::fuzz_rows(random),
         Target::Values => values::fuzz_values(random),
         Target::Clients => clients::fuzz_clients(random),
