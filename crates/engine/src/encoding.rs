@@ -44,9 +44,10 @@ impl ChangeEncoder {
         Handle { log_tag: self.log_tag, query_tag: self.query_tag, checksum }
     }
 
-    pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
+    /// A standby's change is sent only after a promotion, so it is not worth compressing.
+    pub fn encode_change(&mut self, delta: &Delta, is_standby: bool) -> ResultChange {
         append_operations(&mut self.writer, delta, self.column_count);
-        let body = self.writer.finish_body();
+        let body = if is_standby { self.writer.finish_uncompressed_body() } else { self.writer.finish_body() };
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 

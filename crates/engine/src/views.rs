@@ -46,8 +46,8 @@ pub(crate) struct QueryState {
 }
 
 impl QueryState {
-    pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
-        let change = self.encoder.encode_change(delta);
+    pub fn encode_change(&mut self, delta: &Delta, is_standby: bool) -> ResultChange {
+        let change = self.encoder.encode_change(delta, is_standby);
         self.count_rows(delta);
         self.encoded_bytes += change.body.get_operations().len() as u64;
         change
@@ -241,7 +241,7 @@ impl Views {
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
-            None => state.encode_change(delta),
+            None => state.encode_change(delta, view.is_standby),
         };
         state.delta_count += 1;
         let mut sent_bytes = 0;

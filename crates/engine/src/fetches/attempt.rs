@@ -261,7 +261,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
     }
 
     fn send_delta(&mut self, current: CurrentView, kind: FetchKind, delta: &Delta) {
-        let change = self.context.replica.views.get_query(current.plan.fingerprint).encode_change(delta);
+        let change = self.context.replica.views.get_query(current.plan.fingerprint).encode_change(delta, false);
         self.send_change(current, kind, change);
     }
 

@@ -129,7 +129,17 @@ impl ChangeWriter {
 
     /// Returns the operations since the last call as one change.
     pub fn finish_body(&mut self) -> ChangeBody {
-        self.finish_block();
+        self.finish_block(true);
+        self.take_body()
+    }
+
+    /// As `finish_body`, but saves the time to compress the last block. It is for a change that is unlikely to be sent.
+    pub fn finish_uncompressed_body(&mut self) -> ChangeBody {
+        self.finish_block(false);
+        self.take_body()
+    }
+
+    fn take_body(&mut self) -> ChangeBody {
         self.encoding.extend_from_slice(self.keys.as_flattened());
         let key_count = self.keys.len() as u32;
         let expanded_bytes = std::mem::take(&mut self.expanded_bytes).try_into().unwrap_or(u32::MAX);
@@ -146,16 +156,16 @@ impl ChangeWriter {
     #[inline]
     fn start_operation(&mut self, kind: u64, index: u32) {
         if self.text.len() + self.operations.len() >= BLOCK_BYTES {
-            self.finish_block();
+            self.finish_block(true);
         }
         self.expanded_bytes += EXPANDED_ROW_BYTES;
         append_number(&mut self.operations, u64::from(index) << operation_kind::KIND_BITS | kind);
     }
 
-    fn finish_block(&mut self) {
+    fn finish_block(&mut self, should_compress: bool) {
         // An empty string is a literal too, and its index counts from the block's text.
         if !(self.text.is_empty() && self.strings.is_empty()) {
-            let (kind, text) = match self.compress_text() {
+            let (kind, text) = match should_compress && self.compress_text() {
                 true => (operation_kind::COMPRESSED_TEXT, &self.compressed_text),
                 false => (operation_kind::TEXT, &self.text),
             };
