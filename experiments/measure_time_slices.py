@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 SCHED_SETATTR = 314
-WINDOW_S = 2
+WINDOW_S = 3
 SLICES_US = [0, 300]
 ROLES = ["primary", "log", "engine", "gateway"]
 
@@ -42,7 +42,7 @@ def sample_seconds(bench: subprocess.Popen[bytes], directory: Path, slices_us: l
     samples: dict[int, dict[str, Any]] = {}
     while bench.poll() is None:
         try:
-            nodes = json.loads((directory / "data/cluster.json").read_text())["nodes"]
+            nodes = json.loads(next(directory.rglob("cluster.json")).read_text())["nodes"]
             second = round(time.time())
             slice_us = slices_us[second // WINDOW_S % len(slices_us)]
             for node in nodes:
@@ -57,7 +57,7 @@ def sample_seconds(bench: subprocess.Popen[bytes], directory: Path, slices_us: l
                 waits[node["role"]].append((read_run_delay_ns(node["pid"]) - delay) / 1e6)
             samples[second] = {"slice_us": slice_us, "writeback_mib": writeback_mib}
             samples[second] |= {role: statistics.mean(waits[role]) for role in ROLES}
-        except (OSError, KeyError, TypeError, ValueError):
+        except (OSError, StopIteration, TypeError, ValueError):
             time.sleep(0.2)
     return samples
 

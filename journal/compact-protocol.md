@@ -1,27 +1,59 @@
-# A compact client protocol (unfinished)
+# A compact client protocol
 
-**Problem.** At the peak, tabs receive 158 MB/s of JSON.
+**Problem.** At the peak, tabs received 158 MB/s of JSON, which costs about twenty times as much as the machines. The target was a third.
 
-**State.** `experiments/compact-protocol.patch` applies to `b770c0e`, and covers the gateway, the load generator (`--json-protocol` turns it off) and the
-TypeScript client. Its only run failed, since `finish_results` appended `]}` to binary messages. The patch corrects that, but was not built again.
-No saving has been measured.
+**Where the bytes were.** Ten seconds of captured traffic at `--scale 0.02`, multiplied to the peak (144 MB/s):
 
-**Format.** With `"compact": true` in `hello`, `subscribed` and `update` are binary messages. Numbers are LEB128.
+| MB/s | First results | Updates |
+| --- | ---: | ---: |
+| JSON | 47.1 | 96.4 |
+| Strings, each once per result | 26.0 | 23.5 |
+| Those with LZ4; Huffman only; Deflate 1; Zstandard 1 | 18.0; 16.0; 12.0; 12.0 | 22.2; 17.5; 17.0; 17.5 |
+| 12-byte keys of inserted rows | 1.9 | 1.0 |
+| 12-byte keys of updated, deleted and moved rows | | 10.8 |
+| Columns | 1.4 | |
 
-| Part | Encoding |
+So the budget of 48 MB/s needed every one of these, with its own gain from the table:
+
+| Change | MB/s |
+| --- | ---: |
+| Binary framing, 8-byte handles, no key twice, and repeated strings once | about 62 |
+| Zstandard on the strings of a block, apart from keys and numbers | 14 in first results, 6 in updates |
+| Rows by index instead of key | 9 |
+| Columns once per connection | 1.4 |
+| An empty message as heartbeat | 0.9 |
+
+**Design.** [The format](../docs/compact-protocol.md) is also the engine's encoding, so it is written once per view, and a gateway pastes it. The keys of changed rows follow
+the operations, for merges and for JSON, and are not sent to compact clients. An unordered result was already sorted by row id, so it has indexes too.
+
+**What lost.**
+
+| Option | Why not |
 | --- | --- |
-| Message | 0 for `subscribed` or 1 for `update`, the timeline, the position, and the results |
-| Result | A header, row operations, and 0 |
-| Header | A JSON result and a zero byte; or a zero byte, the id and the handle's last 8 bytes |
-| Operation | `5 * argument + kind`, and the key as an item. Kind 1 inserts `argument` values, 2 updates `argument` pairs of column index and value, 3 deletes, and 4 sets the index to `argument` |
-| Item | `2 * length` and the bytes; or `2 * index + 1` for an earlier literal among this result's keys or values. A key has 12 bytes, and a value is JSON |
+| The gateway transcodes the engine's JSON (a prototype, with whole keys and no compression) | About 0.48 by the table, and once per subscription |
+| Prefixes of keys | 4 bytes would be ambiguous about once in 100 s at the peak, which needs a fallback. Indexes are exact and shorter |
+| No keys at all | 2% less, but React keys would change at a reset |
+| Deflate | The same size. Zstandard was chosen for its lower cost per short input, which was not measured here |
+| A static Huffman code or dictionary | It would fit one language |
+| Compression with context | 98 GiB at the peak |
 
-Back-references stay within one result, so no state mixes tenants. A body of 64 KiB or more stays JSON, in the header.
+**Results.** `message_bytes_per_s` at `--scale 0.02 --history-scale 0`, one run each on a shared machine. `experiments/real-prose.patch` takes the text from a file.
 
-**Next steps.**
+| Text | JSON | Compact | Ratio |
+| --- | ---: | ---: | ---: |
+| The generator's; JSON is `0a24ba4` | 2.94 MB/s | 0.90 | 0.31 |
+| English: the commit messages of ripgrep | 3.04 | 0.95 | 0.31 |
+| Chinese: the translated messages of Debian's packages | 2.99 | 1.08 | 0.36 |
 
-1. Add round-trip tests, a fuzz target and the section of `docs/protocol.md`. Check that a handle's first 8 bytes never change without a fetch answer.
-2. Escape reserved JSON keys in the Rust client's binary path, as in its text path. Build the demo again.
-3. The gateway transcodes once per subscription. Let the engine write this form once per view, and derive JSON from it.
-4. Keys keep 12 bytes, columns are sent per subscription, and text is not compressed. A third of the bytes probably needs all three changed.
-5. Measure bytes and CPU time, also on real prose, and decoding time and bundle size in a browser.
+**Costs.**
+
+- Zstandard was 8% of an engine's profile, a third of it building Huffman tables for short updates. A standby's deltas are therefore not compressed. The gain of that by itself is not measured.
+- The bundle grows by 5 kB with gzip, mostly the Zstandard decoder. [Decoding](../docs/benchmarks/client.md) is no slower than JSON's.
+- An updated row now costs the engine a search for its index.
+- A gateway derives JSON per delivery, and for a change of 64 KiB or more once per round of writes, in one step. So many large results to one JSON client delay that gateway's other tabs.
+  That is not measured. Deriving it in slices, as large merges of first results are prepared, is the next step.
+
+**Wrong guess.** Tests made large results with `repeat('x', n)`, which compresses to nothing, so three expected failures passed. Text of over 256 KiB in one block stays uncompressed anyway,
+to bound a step, and such tests use rows of that length.
+
+**Tests.** Two thirds of the simulation's tabs use the protocol, under all its faults. The TypeScript client's rows are compared with JSON answers on random text, and the fuzz target `results` mutates changes and messages.

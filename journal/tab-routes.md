@@ -82,6 +82,15 @@ load, fell 76 s behind. In both, [engines' drains timed out](K2-drain-timeout.md
 Another model ran 80 real clients through drains of one to three gateways, paused and killed targets, claim changes, tokens of 4 s, handovers and a frozen zone.
 It found no wrong or lost result, no leaked socket and no stale tab in a plain drain. Its one find is the new tab's 5 s above.
 
+## Independent test
+
+A model that did not write this ran 80 TypeScript clients against `livejoin up --zones 3` on a shared machine, with commits, short-lived tabs, tokens of 4 s and changing claims. It stopped one, two and all
+gateways, paused or killed the target of a drain, stopped one and both primaries, and froze a zone. No result was wrong, no commit was lost, and no socket leaked. A plain drain made no tab stale, and commits waited
+under 0.1 s for a handover, or 0.8 s if both primaries stopped.
+
+A new tab whose first URL is a frozen gateway waits 5 s for its first result. A few subscriptions that were opened just before a claim changed were reset with `expired` instead of `query_changed`, with right rows.
+A plain WebSocket client did not reproduce that, and its cause is unknown.
+
 ## Next steps
 
 1. Repeat the affinity pairs, the frozen zone at `--scale 0.2` and the rolling restart at `--scale 0.1` on an idle machine. The restart needs about 220 s of load.

@@ -15,7 +15,6 @@ const { outputFiles } = buildSync({
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH ?? "/usr/bin/chromium" });
 try {
   const page = await browser.newPage();
-  await page.goto(new URL("v1/live", url).href).catch(() => undefined);
   const options = JSON.stringify({ url, token, query, params, seconds: Number(seconds) });
   console.table(await page.evaluate(`${outputFiles?.[0]?.text ?? ""}; formats.compareFormats(${options})`));
 } finally {
