@@ -16,7 +16,7 @@ const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PAT
 try {
   const page = await browser.newPage();
   const options = JSON.stringify({ url, token, query, params, seconds: Number(seconds) });
-  console.table(await page.evaluate(`${outputFiles?.[0]?.text ?? ""}; formats.compareFormats(${options})`));
+  console.table(await page.evaluate(`${outputFiles[0]?.text ?? ""}; formats.compareFormats(${options})`));
 } finally {
   await browser.close();
 }
