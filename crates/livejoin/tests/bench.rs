@@ -56,7 +56,9 @@ async fn run_bench_through_proxy(rewrite_update: UpdateRewriter) -> Value {
             tokio::spawn(relay_connection(stream, gateway_url.clone(), rewrite_update));
         }
     });
-    run_bench(directory.path(), "--duration=2 --drain-timeout=3 --cluster=proxied.json --partition-count=10").await
+    // The proxy rewrites JSON.
+    let arguments = "--duration=2 --drain-timeout=3 --cluster=proxied.json --partition-count=10 --json-protocol";
+    run_bench(directory.path(), arguments).await
 }
 
 async fn relay_connection(
