@@ -33,3 +33,8 @@ columns. No render had a doubled or missing row or a wrong count, and no mutatio
 
 The demo now ignores Escape during a composition, keeps a failed edit after its panel closes and marks the card, shows the card's title while its details wait, and says when the
 board has reached its 500 cards.
+
+## Independent test
+
+Another model ran six real clients on PostgreSQL, with 6,034 overlapping mutations, and responses before and after the update. Meanwhile nodes of every role were killed, paused
+or drained 38 times, and 15 deploys changed the queries' columns. No render had a doubled or missing row or count, and every mutation resolved. It did not try rewinds.
