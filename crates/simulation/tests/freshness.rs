@@ -26,10 +26,13 @@ fn start_simulation_with_upstream(upstream: Upstream, is_generating: bool) -> Si
         ..SimulationConfig::default()
     };
     let mut simulation = Simulation::new(config, 1);
-    simulation.wait_until_ready();
-    simulation.run_for(Duration::from_secs(1));
+    // Before their first connection, which would go to a random gateway.
     for (tab, node) in simulation.tabs.iter_mut().zip(simulation.cluster.list_nodes(Role::Gateway)) {
         tab.gateway_node = Some(node);
+    }
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(1));
+    for tab in &mut simulation.tabs {
         tab.subscribe([Query::Board, Query::IssueCounts].map(|query| View { query, team_id: 0, user_id: 0 }));
     }
     simulation.writers.is_generating = is_generating;
