@@ -10,7 +10,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Routings derived from the queries](routing.md)
 - [The far side of a many-to-many join](fan-out.md)
 - [Operators and arrangements](operators.md)
-- [Profiles of an engine](engine-profile.md)
+- [An engine's memory and time per view](engine-memory.md)
 - [Errors as values](errors-as-values.md)
 - [Set functions, full joins and regular expressions](ordinary-sql.md)
 - [Policies, views and SQL functions are inlined by the binder](inlined-definitions.md)
