@@ -6,6 +6,8 @@
 use super::{prefetch_address, round_capacity};
 use crate::hash::KeyHash;
 
+const PASS_COUNT: usize = 16;
+
 pub(crate) trait TableValue: Copy + PartialEq {
     /// Marks a vacant entry, so it cannot be stored.
     const VACANT: Self;
@@ -53,8 +55,10 @@ impl<Value: TableValue> KeyTable<Value> {
         size_of_val(&*self.entries)
     }
 
+    /// Passes over the table several times, so that removing a prefix or a suffix of the keys leaves its load even.
     pub fn iter_hashes(&self) -> impl Iterator<Item = KeyHash> {
-        self.entries.iter().filter(|entry| entry.is_occupied()).map(Entry::get_hash)
+        let entries = (0..PASS_COUNT).flat_map(|pass| self.entries.iter().skip(pass).step_by(PASS_COUNT));
+        entries.filter(|entry| entry.is_occupied()).map(Entry::get_hash)
     }
 
     #[inline]
@@ -122,9 +126,11 @@ impl<Value: TableValue> KeyTable<Value> {
         }
     }
 
+    /// Uses the low half of `hash`. Rows are read in the order of their ids, which are the hashes of the keys that refer to
+    /// them, so the high half would put consecutive keys into one cluster.
     #[inline]
     fn get_home_index(&self, hash: KeyHash) -> usize {
-        (((hash >> 64) * self.entries.len() as u128) >> 64) as usize
+        ((u128::from(hash as u64) * self.entries.len() as u128) >> 64) as usize
     }
 
     #[inline]
@@ -142,7 +148,7 @@ impl<Value: TableValue> KeyTable<Value> {
         index
     }
 
-    /// Home indexes ascend with the hash, so this is sequential.
+    /// Home indexes keep their order, so this is sequential.
     #[cold]
     fn rebuild_table(&mut self, capacity: usize, is_kept: impl Fn(&Value) -> bool) {
         let entries = vec![Entry::VACANT; round_capacity::<Entry<Value>>(capacity)];
@@ -167,11 +173,30 @@ mod tests {
         const VACANT: Self = Self::MAX;
     }
 
+    fn find_longest_cluster(table: &KeyTable<u32>) -> usize {
+        table.entries.split(|entry| !entry.is_occupied()).map(<[_]>::len).max().unwrap()
+    }
+
+    #[test]
+    fn keep_clusters_short_if_keys_ascend_or_are_removed_in_listed_order() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut hashes: Vec<KeyHash> = (0..100_000).map(|_| rng.random()).collect();
+        hashes.sort_unstable();
+        let mut table = KeyTable::default();
+        hashes[..20_000].iter().for_each(|&hash| _ = table.ensure_value(hash, 0));
+        assert!(find_longest_cluster(&table) < 1000);
+
+        let listed_hashes: Vec<_> = table.iter_hashes().collect();
+        assert!(listed_hashes[..16_000].iter().all(|&hash| table.remove_key(hash)));
+        (0..16_000).for_each(|_| _ = table.ensure_value(rng.random(), 0));
+        assert!(find_longest_cluster(&table) < 1000);
+    }
+
     #[test]
     fn find_every_value_while_probe_sequences_wrap_around() {
         let rng = &mut StdRng::seed_from_u64(1);
         let hashes: Vec<KeyHash> =
-            (0..60).map(|index| ((rng.random_range(-8..4i128) << 122) + index) as KeyHash).collect();
+            (0..60).map(|index| ((rng.random_range(-8..4i128) << 58) + index) as KeyHash).collect();
         let mut table = KeyTable::default();
         let mut expected = BTreeMap::new();
         for value in 0..20_000_u32 {
