@@ -15,3 +15,9 @@
 **Not built.** A policy's truth value as part of the view's key, which would let the members of a team share views. A membership policy makes one view per user.
 
 **Tests.** `definitions.rs` compares 11 queries for two tokens with PostgreSQL under `SET ROLE`, at the mutation id of each of 11 migrations, and checks that each migration changes a result.
+
+## An independent test
+
+Another model compared 208 subscriptions of two users with PostgreSQL under `SET ROLE`, after each of 12 batches of writes and 16 changes of policies, role memberships, functions and owners.
+They were 34 queries and 70 random [declared filters](declared-filters.md) per user, with `FULL JOIN`, set functions, regular expressions, views, and casts and divisions that fail on the hidden rows in conditions, join keys and orders.
+The clients also resumed, once with the other user's handles, and sent parameters that are named like claims. No result differed, and no message held a hidden value. No node was killed.
