@@ -6,11 +6,13 @@ import { formatVersion } from "./api.js";
 import { Board } from "./board.js";
 import { ClusterPanel } from "./cluster.js";
 import { IssueDetail } from "./detail.js";
+import { IssueList } from "./list.js";
 import { type BoardRow, queries } from "./queries.js";
 import { Avatar } from "./widgets.js";
 
 export function App({ projectId }: { projectId: number }) {
   const [openCard, setOpenCard] = useState<BoardRow>();
+  const [showsList, setShowsList] = useState(false);
   const members = useLiveQuery(queries.team_members, {}).rows ?? [];
   const isSaving = useIsSaving();
   useClientEventLog();
@@ -20,6 +22,7 @@ export function App({ projectId }: { projectId: number }) {
         <span className="logo" aria-hidden />
         <h1>Wuxi Boards</h1>
         <span className="project-name">Web app</span>
+        <button onClick={() => setShowsList(!showsList)}>{showsList ? "Show the board" : "Filter and search"}</button>
         {isSaving && <span className="saving">Saving…</span>}
         <span className="members">
           {members.map((member) => (
@@ -30,6 +33,7 @@ export function App({ projectId }: { projectId: number }) {
       </header>
       <main>
         <Board projectId={projectId} onOpen={setOpenCard} />
+        {showsList && <IssueList projectId={projectId} members={members} />}
         {openCard && (
           <IssueDetail key={openCard.id} card={openCard} members={members} onClose={() => setOpenCard(undefined)} />
         )}

@@ -18,3 +18,15 @@ LEFT JOIN users u ON u.team_id = c.team_id AND u.id = c.author_id
 WHERE c.team_id = :jwt_team_id AND c.issue_id = :issue_id
 ORDER BY c.id DESC
 LIMIT :limit;
+
+-- name: issue_list
+-- filter: status = i.status
+-- filter: assignee = i.assignee_id
+-- filter: title = i.title
+-- order: priority = i.priority
+-- order: title = i.title
+SELECT i.id, i.title, i.status, i.priority
+FROM issues i
+WHERE i.team_id = :jwt_team_id AND i.project_id = :project_id AND :filter
+ORDER BY :order, i.id DESC
+LIMIT 50;

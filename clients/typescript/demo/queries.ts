@@ -87,6 +87,32 @@ export interface IssueCommentsRow {
   readonly author_name: string | null;
 }
 
+export interface IssueListFilter {
+  readonly status?: livejoin.TextTests;
+  readonly assignee?: livejoin.Tests<livejoin.Int64 | bigint>;
+  readonly title?: livejoin.TextTests;
+  readonly and?: readonly IssueListFilter[];
+  readonly or?: readonly IssueListFilter[];
+  readonly not?: IssueListFilter;
+}
+
+export type IssueListOrder =
+  | { priority: livejoin.Direction }
+  | { title: livejoin.Direction };
+
+export interface IssueListParams {
+  readonly project_id: livejoin.Int64 | bigint;
+  readonly filter?: IssueListFilter;
+  readonly order?: readonly IssueListOrder[];
+}
+
+export interface IssueListRow {
+  readonly id: livejoin.Int64;
+  readonly title: string;
+  readonly status: string;
+  readonly priority: number;
+}
+
 export const queries = {
   board: "board" as livejoin.Query<BoardParams, BoardRow>,
   status_counts: "status_counts" as livejoin.Query<StatusCountsParams, StatusCountsRow>,
@@ -96,4 +122,5 @@ export const queries = {
   issue: "issue" as livejoin.Query<IssueParams, IssueRow>,
   team_members: "team_members" as livejoin.Query<TeamMembersParams, TeamMembersRow>,
   issue_comments: "issue_comments" as livejoin.Query<IssueCommentsParams, IssueCommentsRow>,
+  issue_list: "issue_list" as livejoin.Query<IssueListParams, IssueListRow>,
 } as const;

@@ -160,6 +160,25 @@ describe("two tabs", () => {
     await clickButton("Close");
   });
 
+  test("filter, search and sort a list while the other tab adds to it", async () => {
+    await createIssue("Zebra 100% stripes");
+    await createIssue("Zebra 100 spots");
+    const reader = tabs[1];
+    const readTitles = () => reader.locator(".list-title").allTextContents();
+    await reader.getByRole("button", { name: "Filter and search" }).click();
+    await reader.getByLabel("search").fill("zebra 100");
+    await expect.poll(readTitles).toEqual(["Zebra 100 spots", "Zebra 100% stripes"]);
+    await reader.getByLabel("search").fill("100%");
+    await expect.poll(readTitles).toEqual(["Zebra 100% stripes"]);
+    await createIssue("Zoom to 100%");
+    await expect.poll(readTitles).toEqual(["Zoom to 100%", "Zebra 100% stripes"]);
+    await reader.getByLabel("order").selectOption("Title");
+    await expect.poll(readTitles).toEqual(["Zebra 100% stripes", "Zoom to 100%"]);
+    await reader.getByLabel("status").selectOption("In review");
+    await reader.getByText("No issue matches.").waitFor();
+    await reader.getByRole("button", { name: "Show the board" }).click();
+  });
+
   test("follow a dragged card", async () => {
     await clickButton("Pause traffic");
     await waitForEvent(tabs[0], "Paused the traffic");
