@@ -18,3 +18,6 @@ Percentiles, object aggregates and series of timestamps have only fixed cases. N
 
 **Next.** `bytea` already works with PostgreSQL, as text. In `schema.sql` it needs a migration, since a stored table would gain a column that may be `NOT NULL`.
 Views, functions and policies need the source's catalog check to cover their definitions.
+
+**`bytea`** is stored as its hexadecimal text, whose order is the value's. With it among the types of the expression tests, the only differences from PostgreSQL were refusals of
+`||`, `LIKE`, `md5`, `substr` and `string_agg`. Those tests accept no refusal, so only a regression case covers the type.

@@ -34,6 +34,8 @@ pub enum DataType {
     Enum(Arc<EnumType>),
     /// A one-dimensional array with lower bound 1. The element type is never an array.
     Array(Box<DataType>),
+    /// Its values are texts of the form `\x0a`.
+    Bytea,
 }
 
 /// Values of an enum are stored as their labels, so adding a label at any index leaves stored rows valid.
@@ -64,6 +66,7 @@ impl DataType {
             "text" => Self::Text,
             "varchar" | "character varying" | "char varying" => Self::Varchar(None),
             "uuid" => Self::Uuid,
+            "bytea" => Self::Bytea,
             "date" => Self::Date,
             "timestamp" | "timestamp without time zone" => Self::Timestamp(None),
             "timestamptz" | "timestamp with time zone" => Self::TimestampTz(None),
@@ -172,6 +175,7 @@ impl fmt::Display for DataType {
             Self::Varchar(None) => "character varying",
             Self::Varchar(Some(length)) => return write!(formatter, "character varying({length})"),
             Self::Uuid => "uuid",
+            Self::Bytea => "bytea",
             Self::Date => "date",
             Self::Timestamp(None) => "timestamp without time zone",
             Self::Timestamp(Some(digits)) => return write!(formatter, "timestamp({digits}) without time zone"),

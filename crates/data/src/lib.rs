@@ -4,6 +4,7 @@
 
 mod aggregate;
 mod array_text;
+mod bytea;
 mod change;
 mod clock;
 mod collation;

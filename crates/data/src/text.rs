@@ -71,6 +71,11 @@ pub fn parse_text<'a>(text: &'a str, data_type: &DataType, arena: &'a Bump) -> R
         DataType::Real => Datum::Real(parse_float(text, data_type)?),
         DataType::Double => Datum::Double(parse_float(text, data_type)?),
         DataType::Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(|| EvaluationError::from_syntax("uuid", text))?),
+        DataType::Bytea => {
+            let text =
+                crate::bytea::canonicalize_bytea(text).ok_or_else(|| EvaluationError::from_syntax("bytea", text))?;
+            Datum::Text(allocate_bytes(text.into_bytes(), arena)?)
+        }
         DataType::Date => datetime::parse_date(text)?,
         DataType::Timestamp(_) => Datum::Timestamp(datetime::parse_timestamp(text)?),
         DataType::TimestampTz(_) => Datum::TimestampTz(datetime::parse_instant(text, &ZoneRules::UTC)?),

@@ -186,7 +186,7 @@ fn load_a_real_dump_and_refuse_only_queries_that_need_unsupported_objects() {
         compile_query(sql).unwrap_or_else(|error: CompileError| panic!("{error}"));
     }
     for (sql, expected_message) in [
-        (r#"SELECT * FROM "Accounts""#, r#"column "avatar" of table "Accounts" cannot be used: type "bytea""#),
+        (r#"SELECT * FROM "Accounts""#, r#"column "avatar" of table "Accounts" cannot be used: type "bit varying""#),
         (r#"SELECT (SELECT country FROM "Accounts") FROM sessions"#, r#"type "character""#),
         (r#"SELECT 1 FROM "Accounts" NATURAL JOIN sessions"#, r#"column "country" of table "Accounts" cannot be used"#),
         ("SELECT payload FROM audit.events", r#"table "audit.events" cannot be used: it has no primary key"#),

@@ -5,7 +5,7 @@ CREATE TYPE weight_range AS RANGE (subtype = double precision);
 CREATE DOMAIN host AS inet NOT NULL;
 CREATE TABLE "Accounts" (
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    avatar bytea NOT NULL DEFAULT '\x00',
+    avatar varbit NOT NULL DEFAULT '0',
     "displayName" text COLLATE "C" DEFAULT 'a' || chr(10),
     sorted_name text COLLATE ucs_basic,
     last_address host,

@@ -121,3 +121,9 @@ CREATE TABLE items (id integer PRIMARY KEY, amount integer)
 INSERT INTO items VALUES (1, 1), (2, 1), (3, 4), (4, NULL)
 UPDATE items SET amount = 9 WHERE id = 3
 SELECT id, to_jsonb(a) AS a, to_jsonb(b) AS b FROM items a FULL JOIN (SELECT amount AS id FROM items) b USING (id) FULL JOIN (SELECT id * 3 AS id FROM items) c USING (id)
+
+-- bytea is compared, sorted and grouped by its bytes.
+CREATE TABLE files (id integer PRIMARY KEY, content bytea)
+INSERT INTO files VALUES (1, '\xFF'), (2, 'a'), (3, '\x61'), (4, ''), (5, NULL), (6, '\x6100')
+UPDATE files SET content = '\000' WHERE id = 4
+SELECT content, count(*), content > 'a' AS is_after, content::text AS text, to_jsonb(content) AS json FROM files GROUP BY content ORDER BY content

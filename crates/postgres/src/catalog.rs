@@ -329,6 +329,8 @@ impl CatalogType {
     pub fn resolve_type(&self) -> Option<DataType> {
         let scalar_type = match &self.labels {
             Some(labels) => DataType::Enum(Arc::new(EnumType { name: self.name.clone(), labels: labels.clone() })),
+            // With `bytea_output = escape`, its text form differs from the stored one.
+            None if self.name == "bytea" && self.revision.is_some() => return None,
             // Stored values are already limited to the interval's fields and precision.
             None if self.name.split([' ', '(']).next() == Some("interval") => DataType::Interval,
             None => match self.name.split(['(', ')']).collect::<Vec<_>>()[..] {

@@ -409,8 +409,11 @@ fn build_table(
         let text_type = get_declared_type(&column.name)
             .filter(|it| **it == DataType::Text && column.data_type.has_stable_text)
             .cloned();
-        if let Some(data_type) = column.data_type.resolve_type().or(text_type) {
-            let is_foreign = column.data_type.resolve_type().is_none();
+        // A `bytea` that is declared as text is read in its text form, like a type that is not supported.
+        let is_binary = |it: &DataType| it.get_element_type().unwrap_or(it) == &DataType::Bytea;
+        let own_type = column.data_type.resolve_type().filter(|it| text_type.is_none() || !is_binary(it));
+        let is_foreign = own_type.is_none();
+        if let Some(data_type) = own_type.or(text_type) {
             columns[column.number - 1] = Column {
                 is_nullable: column.is_nullable,
                 collation: column.collation.clone(),

@@ -140,7 +140,7 @@ impl AggregateFunction {
             (Self::Avg, Real) => Double,
             (Self::Sum | Self::Avg, data_type @ (Real | Double | Interval)) => data_type,
             (Self::Min | Self::Max | Self::StringAgg(_), Text | Varchar(_)) => Text,
-            (Self::Min | Self::Max, Boolean | Uuid | Jsonb) | (Self::ArrayAgg, Array(_)) => return None,
+            (Self::Min | Self::Max, Boolean | Uuid | Jsonb | Bytea) | (Self::ArrayAgg, Array(_)) => return None,
             (Self::Min | Self::Max, data_type) if data_type.is_comparable() => data_type,
             (Self::BoolAnd | Self::BoolOr, Boolean) => Boolean,
             (Self::ArrayAgg, data_type) => data_type.into_array(),

@@ -30,6 +30,10 @@ pub fn resolve_operator<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
         let index = resolve_cast(arguments.remove(1), &DataType::Integer)?;
         arguments.push(index);
     }
+    // PostgreSQL would concatenate bytes, whereas the overload for any type concatenates text forms.
+    if name == "||" && arguments.iter().any(|argument| argument.data_type == DataType::Bytea) {
+        return Err(create_undefined_error(name, &list_types(&arguments), true));
+    }
     let function = match (name, arguments.len()) {
         ("AND", _) => return resolve_conditions(arguments).map(Expr::new_and),
         ("OR", _) => return resolve_conditions(arguments).map(Expr::new_or),

@@ -76,6 +76,8 @@ pub fn generate_text(random: &mut StdRng, data_type: &DataType) -> String {
         Text | Varchar(_) | Unknown => {
             repeat_text(random, 5, |random| choose_text(random, "a|a|b|A|é|É| |,|%|%|_|\\")).concat()
         }
+        Bytea if is_boundary => choose_text(random, r"|\x|\x00|\xFF 0a|a\\\001|é|\377"),
+        Bytea => format!("\\x{:04x}", random.random::<u16>()),
         Uuid if is_boundary => {
             choose_text(random, "{A0EEBC99-9C0B4EF8-BB6D6BB9-BD380A11}|a0eebc999c0b4ef8bb6d6bb9bd380a11")
         }

@@ -30,7 +30,7 @@ impl Family {
             DataType::SmallInt | DataType::Integer | DataType::BigInt => Self::Integer,
             DataType::Numeric(_) => Self::Numeric,
             DataType::Real | DataType::Double => Self::Float,
-            DataType::Text | DataType::Varchar(_) | DataType::Unknown => Self::Text,
+            DataType::Text | DataType::Varchar(_) | DataType::Bytea | DataType::Unknown => Self::Text,
             DataType::Uuid => Self::Uuid,
             DataType::Date => Self::Date,
             DataType::Timestamp(_) | DataType::TimestampTz(_) => Self::Timestamp,

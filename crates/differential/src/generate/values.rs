@@ -19,6 +19,7 @@ fn list_scalar_values(data_type: &DataType) -> &'static [&'static str] {
         DataType::Text | DataType::Varchar(_) => &[
             "a", "B", "ä", "ab", "", "b", "É", "a%'", "ΣΣ", "z", "Яё", "İı", "ß", "1 a", "-1a", "中", "｡", "😀",
         ],
+        DataType::Bytea => &["", "a", "ab"],
         DataType::Uuid => &[
             "00000000-0000-0000-0000-000000000001", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
             "ffffffff-ffff-ffff-ffff-ffffffffffff", "7fffffff-0000-0000-0000-000000000000",

@@ -53,11 +53,11 @@ async fn end_only_the_subscriptions_of_the_view_that_divides_by_zero() {
 
 #[tokio::test]
 async fn refuse_only_the_writes_that_name_an_unsupported_table_or_column() {
-    let schema_sql = "CREATE TABLE files (id bigint PRIMARY KEY, content bytea NOT NULL); CREATE TABLE audit (at date)";
+    let schema_sql = "CREATE TABLE files (id bigint PRIMARY KEY, content inet NOT NULL); CREATE TABLE audit (at date)";
     let cluster = start_cluster(&create_source(schema_sql, "")).await;
     cluster.commit_operations([build_insert("files", json!({"id": 1}))]).await;
     for (operation, expected_cause) in [
-        (build_update("files", 1, json!({"content": "\\x00"})), "type \"bytea\""),
+        (build_update("files", 1, json!({"content": "\\x00"})), "type \"inet\""),
         (build_insert("audit", json!({})), "it has no primary key"),
     ] {
         let error = cluster.submit_operations([operation]).await.unwrap_err();

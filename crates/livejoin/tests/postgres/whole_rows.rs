@@ -23,7 +23,7 @@ fn follow_added_and_renamed_columns() {
 
 #[test]
 fn omit_the_columns_that_the_application_does_not_declare() {
-    let database = Database::start(&format!("{SCHEMA}; ALTER TABLE items ADD image bytea"));
+    let database = Database::start(&format!("{SCHEMA}; ALTER TABLE items ADD image macaddr"));
     check_refusal(QUERY, &database.server.get_url(), r#"column "image" of table "items" cannot be used"#);
 
     let directory = create_application(QUERY);

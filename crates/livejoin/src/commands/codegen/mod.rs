@@ -147,7 +147,7 @@ fn format_value_type(data_type: &DataType) -> String {
         BigInt => "livejoin.Int64".into(),
         Real | Double => "livejoin.Float".into(),
         Json | Jsonb => JSON_TYPE.into(),
-        Unknown | Numeric(_) | Text | Varchar(_) | Uuid | Date | Timestamp(_) | TimestampTz(_) | Interval => {
+        Unknown | Numeric(_) | Text | Varchar(_) | Uuid | Bytea | Date | Timestamp(_) | TimestampTz(_) | Interval => {
             "string".into()
         }
         Enum(enum_type) if enum_type.labels.is_empty() => "never".into(),
