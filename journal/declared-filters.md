@@ -18,3 +18,20 @@ query, so replicas agree on row keys. The other conjuncts are wrapped in `coales
 
 **Limits.** A shape is planned on the event loop, in its tenant's turn among the fetches. Without statistics, the choice between sorting a
 filter's matches and reading in order is by type. A union of both plans, gated by a bounded count of the matches, would adapt and stay deterministic; it is not built.
+
+**A driver needs two things.** Its key gets a low selectivity, or it ties with the query's own key. And it takes its route from the plan without a driver, since
+routes are proven from left to right. Before that, a label on 20 issues took 322 ms.
+
+**Measured** with `scripts/measure_declared_filters.py`: 200,000 issues, a development build, one run on a shared machine. Each is the median of 11 new views.
+
+| Request | livejoin, ms | PostgreSQL, ms |
+| --- | ---: | ---: |
+| An order | 2.3 | 0.1 |
+| A label on 20 issues, and an order | 2.7 | 0.6 |
+| A label on 10,000 issues, and an order | 28 | 7.2 |
+| A status | 2.2 | 0.1 |
+| A status of type text on 50,000 issues, and an order | 50 | 0.5 |
+| An assignee, and an order | 1.8 | 1.3 |
+| `ilike` without a match, which both scan for | 131 | 58 |
+
+The target of 3 times PostgreSQL is missed. About 2 ms of each is the request's path through HTTP, the gateway and the engine.

@@ -6,6 +6,7 @@ const SQL: &str = "-- filter: status = i.status
     -- filter: priority = i.priority
     -- filter: title = i.title
     -- filter: comment = EXISTS (SELECT FROM comments c WHERE c.issue_id = i.id AND c.id = :value)
+    -- filter: team = EXISTS (SELECT FROM comments c WHERE c.issue_id = i.id AND c.team_id = :value)
     -- order: priority = i.priority
     -- order: title = i.title
     SELECT id FROM issues i WHERE project_id = 1 AND :filter ORDER BY :order, id LIMIT 2";
@@ -19,6 +20,7 @@ fn read_a_page_by_its_order_or_by_a_selective_filter() {
         (r#"{"filter": {"status": {"eq": "open"}}}"#, &[0, 1000]),
         (r#"{"filter": {"status": {"in": ["open", "none"]}, "title": {"ilike": "%6"}}}"#, &[1000, 8000]),
         (r#"{"filter": {"status": {"eq": "done"}, "priority": {"gt": 2}}}"#, &[3, 4]),
+        (r#"{"filter": {"team": 2}, "order": [{"priority": "desc"}]}"#, &[]),
         (r#"{"filter": {"comment": 300}, "order": [{"title": "desc"}, {"priority": "asc"}]}"#, &[3000]),
     ];
     let mut projects = [10_000, 40_000].map(|issue_count| Project::new(SQL, issue_count));

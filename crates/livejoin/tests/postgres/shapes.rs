@@ -17,6 +17,8 @@ const FIELDS: [(&str, &str); 6] = [
     ("reply_count", "(SELECT count(*) FROM posts other WHERE other.room_id = p.room_id AND other.id > p.id)"),
 ];
 const PREDICATE: &str = "EXISTS (SELECT FROM seats s WHERE s.team_id = r.team_id AND s.person_id = :value)";
+const REPLY_PREDICATE: &str =
+    "EXISTS (SELECT FROM posts reply WHERE reply.room_id = r.id AND reply.person_id = :value)";
 const STATEMENT: &str = "SELECT p.id, r.topic FROM posts p JOIN rooms r ON r.id = p.room_id
     WHERE r.team_id = :team_id AND :filter ORDER BY :order, p.id LIMIT 5";
 
@@ -36,6 +38,7 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> (Value, String) {
     let (field, operand) = *FIELDS.choose(random).unwrap();
     let (value, literal) = generate_value(random, field);
     match random.random_range(0..if depth == 0 { 7 } else { 14 }) {
+        0 if depth > 1 => (json!({"replier": 1}), REPLY_PREDICATE.replace(":value", "1")),
         0 => (json!({"member": 2}), PREDICATE.replace(":value", "2")),
         1 => (json!({field: {"is_null": depth == 1}}), format!("({operand} IS NULL) = {}", depth == 1)),
         2 => {
@@ -66,7 +69,10 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> (Value, String) {
 #[test]
 fn equal_postgres_under_generated_filters_and_orders() {
     let declarations = FIELDS.map(|(name, sql)| format!("-- filter: {name} = {sql}\n-- order: {name} = {sql}\n"));
-    let query = format!("{}-- filter: member = {PREDICATE}\n{STATEMENT}", declarations.concat());
+    let query = format!(
+        "{}-- filter: member = {PREDICATE}\n-- filter: replier = {REPLY_PREDICATE}\n{STATEMENT}",
+        declarations.concat()
+    );
     let database = Database::start(SCHEMA_SQL);
     let cluster = start_cluster(&database, &[&query]);
     let (mut client, random) = (try_connect(&database.server.get_url()).unwrap(), &mut StdRng::seed_from_u64(1));

@@ -16,6 +16,8 @@ const TABLE_ROW_COUNT: f64 = 1e6;
 /// A join column ranks above a parameter, so that a lookup wins a tie with a cross product.
 const JOIN_KEY_SELECTIVITY: f64 = 1.0 / 200.0;
 const PARAMETER_KEY_SELECTIVITY: f64 = 1.0 / 100.0;
+/// The one conjunct of a client's filter that the optimizer sees is meant to start the join.
+const FILTER_DRIVER_SELECTIVITY: f64 = 1.0 / 100_000.0;
 const MULTIPLE_KEY_SELECTIVITY: f64 = 1.0 / 30.0;
 /// A literal, a boolean or an enum usually selects a category, not an entity.
 const CATEGORY_SELECTIVITY: f64 = 1.0 / 4.0;
@@ -102,6 +104,8 @@ impl Lowering<'_> {
                 let data_type = &self.variables.get_info(column).data_type;
                 if value.list_variables().is_empty() || matches!(data_type, DataType::Boolean | DataType::Enum(_)) {
                     CATEGORY_SELECTIVITY
+                } else if has_filter_value(value) {
+                    FILTER_DRIVER_SELECTIVITY
                 } else if self.variables.is_view_constant(value) {
                     PARAMETER_KEY_SELECTIVITY
                 } else {

@@ -20,8 +20,9 @@ use self::shape::{Condition, Operation, Shape};
 use crate::binder::{BoundStatement, bind_with_parameters};
 use crate::error::{Result, SqlError};
 use crate::optimizer::PartitionChoice;
-use crate::plan::{Plan, Scalar, VariableInfo};
+use crate::plan::{Node, Operator, Plan, Scalar, Scan, VariableInfo};
 use crate::query::{JsonObject, ParameterError, Query, plan_statement};
+use crate::routing::assign_routings;
 use crate::type_name::UserTypes;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -150,7 +151,12 @@ impl Shapes {
 
     fn plan_shape(&self, shape: &Shape, access: Access) -> Result<Plan> {
         let choice = PartitionChoice::Fixed(self.partition_value.as_ref());
-        let (plan, _) = plan_statement(&self.schema, self.bind_shape(shape, access.driver_index)?, choice)?;
+        let (mut plan, _) = plan_statement(&self.schema, self.bind_shape(shape, access.driver_index)?, choice)?;
+        if access.driver_index.is_some() && plan.list_scans().into_iter().any(is_whole_scan) {
+            let (reference, _) = plan_statement(&self.schema, self.bind_shape(shape, None)?, choice)?;
+            copy_routes(&mut plan.root, &reference.list_scans());
+            assign_routings(&mut plan.root, &self.schema);
+        }
         Ok(Plan { is_order_indexed: access.is_paged, ..plan })
     }
 
@@ -168,9 +174,10 @@ impl Shapes {
             // A driver must not make the engines hold a further table in full.
             let is_contained = |plan: &Plan| {
                 let known_scans = Vec::from_iter(plans.iter().flat_map(Plan::list_scans));
-                let is_whole = |scan: &&crate::plan::Scan| !scan.is_confined && scan.route.is_none();
-                let mut whole_scans = plan.list_scans().into_iter().filter(is_whole);
-                whole_scans.all(|scan| known_scans.iter().copied().filter(is_whole).any(|it| it.table == scan.table))
+                let mut whole_scans = plan.list_scans().into_iter().filter(|scan| is_whole_scan(scan));
+                whole_scans.all(|scan| {
+                    known_scans.iter().copied().filter(|scan| is_whole_scan(scan)).any(|it| it.table == scan.table)
+                })
             };
             plans.extend(Vec::from_iter([true, false].into_iter().flat_map(plan).filter(is_contained)));
         }
@@ -233,13 +240,34 @@ impl Shapes {
     }
 }
 
+fn is_whole_scan(scan: &Scan) -> bool {
+    !scan.is_confined && scan.route.is_none()
+}
+
+/// Gives the scans below `node` the routes of `reference_scans`, which are those of another plan of the same statement.
+///
+/// A route is proven from left to right, so a driver has none. But the rows that can affect a result do not depend on the
+/// join order. An alias identifies a scan only if all reference scans with it agree.
+fn copy_routes(node: &mut Node, reference_scans: &[&Scan]) {
+    if let Operator::Scan(scan) = &mut node.operator
+        && is_whole_scan(scan)
+    {
+        let mut routes = reference_scans
+            .iter()
+            .filter(|it| it.alias == scan.alias && it.get_source_table() == scan.table)
+            .map(|it| &it.route);
+        scan.route = routes.next().filter(|first| routes.all(|other| other == *first)).cloned().flatten();
+    }
+    node.list_inputs_mut().into_iter().for_each(|input| copy_routes(input, reference_scans));
+}
+
 impl Query {
     /// Returns the plan, and the prototypes of the query's shapes. Together they have every scan that a view can run.
     pub fn list_plans(&self) -> impl Iterator<Item = &Plan> {
         [&self.plan].into_iter().chain(self.shapes.iter().flat_map(|shapes| &shapes.prototypes))
     }
 
-    pub fn list_scans(&self) -> impl Iterator<Item = &crate::plan::Scan> {
+    pub fn list_scans(&self) -> impl Iterator<Item = &Scan> {
         self.list_plans().flat_map(Plan::list_scans)
     }
 
