@@ -75,7 +75,13 @@ changes plans. These runs are at `--scale 0.01`, and had no wrong result, lost c
 | One of two zones, and then a rollback. The load ended 30 s into its 56 s, which begin with the upgraded nodes | 0.24 s |
 
 A rolling restart at `--scale 0.1` is **not** shown to hold 2 s. One run had 3.4 s, with 0.9 s before any node stopped. Another, on a machine with twice that
-load, fell 76 s behind. In both, [engines' drains timed out](K2-drain-timeout.md).
+load, fell 76 s behind. In both, [engines' drains timed out](K2-drain-timeout.md). With that fixed, at `51e0693`,
+`--scale 0.05 --history-scale 0 --gateways 3 --duration 105 --fault 1s:rolling-restart` had no timeout and no disconnect:
+
+| Upstream | Restart | Slowest from a commit's arrival |
+| --- | --- | ---: |
+| Simulated | 138 s, so the gateways restarted after the load | 0.89 s |
+| PostgreSQL | 80 s | 1.3 s |
 
 ## Independent tests
 
