@@ -52,6 +52,7 @@ Such partitions are unprotected, and their inputs stay active for another 30 to 
 
 One run each on a shared machine, of command 4 with `--scale 0.03` and a `--commit-rate-factor` of 12 and 10: the shedding alone still collapsed, with 30 s. Together with
 [skips of overdue records](admission.md), the slowest delivery took 1.3 s, and a third of one engine's standbys were dropped. The runs differ in load, so they do not show what each change gains.
+**At its full size, command 4 still fell behind before its fault** in two runs on that machine, with 58 and 84 s. Each engine got at most 0.8 cores there, which may not even carry its own views.
 
 ## Zones and drains
 
@@ -73,11 +74,17 @@ A model that did not write this recorded clients for 150 s under 24 random fault
 engines lost 1 s apart, with a deploy of a further column, and with surges. No result was wrong, and none was reset. One thing broke: two overloaded engines
 [exchanged all views repeatedly](admission.md#combining-overdue-records).
 
+Of five planted bugs, the simulation finds two within 50 seeds: `promotion-without-replay` in 4, and `frontier-before-promotion` in 7. It misses the three in
+`experiments/undetected-promotion-bugs` in 200 seeds. Whether the gateway's checks mask them or the seeds never reach them is unknown. 400 seeds pass, and 300 of them had 4,272
+promotions and 261 refused ones, but no dropped standby: only the timing of `BusyPeriod` and the gateway's backoff have tests.
+
+A recorded history of clients held in one run of 80 s, with 18 faults, rewinds, failovers and deploys: 107,609 compared results and 2,863 resumes. Its time limits were not judged.
+
 ## Next steps
 
 - Measure commands 1, 3 and 4 and the giant team again on an idle machine. Standbys of the normalized schema open too slowly.
 - Build the variant in which both replicas send, and compare.
 - Make standbys cheaper. One still encodes each delta for the ring buffer, its `StandbyOpened` makes a batch urgent, and each close is a message. Keeping only the rows of idle views is untried.
-- Plant bugs in promotions, count those that coincide with rewinds, deploys, skips and revocations, and run 20,000 seeds.
+- Make the simulation find the three planted bugs and drop standbys, count the promotions that coincide with rewinds, deploys, skips and revocations, and run 20,000 seeds.
 - The gauge counts a standby whose own lane lags, if its engine does not.
 - A promotion whose lane lags is checked in every poll of the engine.
