@@ -40,6 +40,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Group commit and the writer's pipeline](group-commit.md)
 - [The writer's row store](row-store.md)
 - [The PostgreSQL source's rows on disk](source-store.md)
+- [The PostgreSQL source as a pipeline](source-pipeline.md)
 - [Backup and restore](backup.md)
 
 ## PostgreSQL

@@ -45,7 +45,7 @@ segment size of loopback.
 | Option | Outcome |
 | --- | --- |
 | Interpolation search in a leaf, and a cache of lookups (`experiments/source-lookups.patch`) | No gain outside the noise: 54 to 68 µs per commit before, 45 to 73 after |
-| Workers that run the router's ordinary lookups, into caches with a lock per slot | 115 µs per commit, against 81 for the present design under the same load. The commit stage missed every line that a worker had written, and freed what another thread had allocated |
+| Workers that run the router's ordinary lookups, into caches with a lock per slot | 115 µs per commit, on a `tmpfs`, against 81 for the present design on a disk, in one run each at a similar load. The commit stage missed every line that a worker had written, and freed what another thread had allocated |
 | A routing table in memory | Not built. It costs 4 bytes per parent and route, and must follow loads, undos and stages. Batched reads take the same lookups off the commit stage |
 | Addresses in the file too | Not built. It saves 6 bytes per row, and costs a third read per lookup |
 | Converted rows as vectors | A free on another thread is a cache miss for both. They now share chunks of 64 KiB |
@@ -60,3 +60,19 @@ segment size of loopback.
 Another model ran two sources with caches from 16 KiB to 128 MiB on 240,000 rows, with parent and fan-out routings, for two runs of 70 s. One had a round trip of 40 ms to PostgreSQL.
 The writes included TOAST values, key changes, moves, DDL within transactions, and large transactions with rollbacks and savepoints. Sources were killed and paused, and the walsender was terminated.
 None of 8,400 answers showed half a transaction, and 240 final results equaled PostgreSQL's. It did not test a full or corrupt disk, or the slicing of large transactions, which came later.
+
+## What is measured
+
+No run on an idle machine exists, so **no gain in commits per second is established**, and neither is the memory at 50M rows. On four cores at a load average of 70, one drain
+of `measure_postgres_path.py` took 81 µs of CPU time per commit, 49 of them on the commit stage, which also takes a share of the reads. The earlier design took 54 to 76 µs in all, at other
+loads. The ratios of that script on an idle machine come first.
+
+An independent model ran two histories against it, with caches of 16 KiB, TOAST values, key changes, DDL, large transactions, kills, pauses and a round trip of 40 ms. It found no fault.
+The throughput of the small receive buffer over a link with delay is not measured.
+
+## Next steps
+
+1. The commit stage still missed the cache on slots that it had prefetched 2,048 events earlier. Try 512 events, or a second prefetch for every 64.
+2. Compress inserted rows on the session's thread (2 µs per commit under load), and pass a found row from the buffer to the router and the write. A key is still looked up four times, from the cache.
+3. `experiments/large-transaction-footprints.patch` lets a large transaction delay only the streams that it changes, and fixes N220. It has its own journal entry. Its property tests and 25 tests of
+   large and streamed transactions on PostgreSQL pass, and the simulation passed before its last rebase. It lacks a run of the whole suite and an independent test.
