@@ -23,7 +23,7 @@ fn create_command(directory: &Path, arguments: &[&str]) -> Command {
 
 impl<'a> DevProcess<'a> {
     fn start(directory: &'a Path, arguments: &[&str]) -> Self {
-        let mut command = create_command(directory, &["dev", "--port=0", "--output=queries.ts"]);
+        let mut command = create_command(directory, &["dev", "--port=0", "--output=src/queries.ts"]);
         command.args(arguments).stderr(fs::File::create(directory.join("dev.log")).unwrap());
         Self { process: command.spawn().unwrap(), directory }
     }
@@ -70,7 +70,7 @@ fn follow_edits_and_migrations_and_start_again_without_the_state() {
     dev.wait_for_text("dev.log", "queries/items.sql:2:12: column \"rank\" does not exist");
     assert_eq!(dev.read_rows(), json!([[1]]));
     database.execute("ALTER TABLE items ADD rank int NOT NULL DEFAULT 7");
-    dev.wait_for_text("queries.ts", "readonly rank: number");
+    dev.wait_for_text("src/queries.ts", "readonly rank: number");
     assert_eq!(dev.read_rows(), json!([[1, 7]]));
 
     drop(dev);
@@ -91,6 +91,6 @@ fn start_once_the_files_compile_and_deploy_breaking_edits() {
     write_query(directory, "count(*) AS total");
     dev.wait_for_text("dev.log", "livejoin is ready");
     write_query(directory, "max(id) AS highest");
-    dev.wait_for_text("queries.ts", "readonly highest");
+    dev.wait_for_text("src/queries.ts", "readonly highest");
     assert_eq!(dev.read_rows(), json!([[null]]));
 }
