@@ -173,7 +173,9 @@ impl Watcher<'_> {
                 && fs::read_to_string(path).ok().as_ref() != Some(&module)
             {
                 let create_directory = path.parent().map_or(Ok(()), fs::create_dir_all);
-                create_directory.and_then(|()| fs::write(path, module)).with_context(|| format!("cannot write {}", path.display()))?;
+                create_directory
+                    .and_then(|()| fs::write(path, module))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
             }
             if is_edit || self.error.is_some() {
                 application.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
