@@ -1,76 +1,80 @@
 # Targets
 
-Figures are from one idle 32-core machine. "Released" is `0a24ba4`. [The cost of exactness](cost-of-exactness.md) has every run.
-No speed work has been merged since the release, and no gain is claimed. No commit after `c2df117` has been timed at the peak.
-Two add work to a hot path: the allocator's count of live bytes, and the ring buffer of events.
+"Released" is `0a24ba4`. "Idle" is an idle 32-core machine and a release build. "Shared" is a machine under other load, mostly with a development build and one run;
+such a figure shows no gain. No run had a wrong result. The numbered commands are at the end.
 
 ## Measured
 
-| Target | Required | Released | Now | Command | Commit |
-| --- | --- | --- | --- | --- | --- |
-| Delivery p99 | 0.4x | 39.9 ms (25 to 46) | 34.6 ms (34 to 38) | 1 | `c2df117` |
-| Arrival to delivery p99 | 0.5x | 101 ms (62 to 101) | 82 ms (80 to 84) | 1 | `c2df117` |
-| First result p99 | 0.5x | 76 ms (46 to 76) | 63 ms (58 to 67) | 1 | `c2df117` |
-| `service_cores` | 0.8x | 14.06 | 14.10 | 1 | `c2df117` |
-| `service_memory_bytes` | 0.8x | 30.3 GiB | 30.3 GiB | 1 | `c2df117` |
-| `message_bytes_per_s` | 0.33x | 157 MB/s | 157 MB/s | 1 | `c2df117` |
-| `open_tabs_s` | 0.5x | 42 s (36 to 46) | 34 s (29 to 43) | 1 | `c2df117` |
-| `cross_zone_bytes_per_s` | Report it | | 46.8 MB/s at a quarter of the peak | 2 | `c2df117` |
-| Every node is replaced, from a commit's arrival | 2 s | 3.9 s for a restart | At least 705 ms: the same build, and load for only 35 of its 70 s | 3 | `c2df117` |
-| The benchmark on PostgreSQL | Passes at scale 0.3 | | **Fails** its rate check at 17,541 commits/s: `COMMIT` took 8 s at p99, cause unknown. No wrong result | 4 | `c2df117` |
-| All engines restart, and all tabs reconnect | 12 s | 23 s | 27 and 28 s, with a development build on a shared machine | That fault at `--scale 0.15` | `d7b50c6` |
-| `standby_view_share` | 0.99 | | 0: gateways open no standbys | | |
+| Target | Required | Released | Now | Verdict | Command, machine | Commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| One of 16 engines freezes | 1 s | 2.5 to 3.7 s | 942 ms | Met in one run | 1, idle | `f1004af` |
+| One of 3 freezes | 1 s | 8.2 s | 545, 582, 709 ms | Met | 2, idle | `f1004af` |
+| The same, normalized | 1 s | 6.1 s | 479, 510, 1,044 ms, with a standby share of 0.16 to 0.22 | **Missed** | 3, idle | `f1004af` |
+| A busy engine pauses | 2 s | 38 s | 52 to 64 s, and **behind before the fault**, which the release is not. Standbys have been shed since; that gave 58 and 84 s on starved cores | **Missed** | 4, idle; shared | `f1004af`; `f90f5f1` |
+| All engines restart | 12 s | 23 s | Over 35 s | **Missed** | 5 at scale 0.15, shared | Before `9eaffe3` |
+| A zone freezes: tabs; commits | 10 s; 2 s | 31 s; 5.2 s | 9.4 s; 1.2 s | Only at a smaller scale | 6 at scale 0.06, shared | `20fab11` |
+| Current after a surge of commits; of churn | 20 s | | 8.1 s on one engine, and not shown on two; 6.2 s | Only at scale 0.02 | [Admission](admission.md), shared | Before `9eaffe3` |
+| Every node restarts in turn | 2 s | 3.9 s | 1.3 s on PostgreSQL at scale 0.05; 3.4 s at 0.1, before a fix of drains | Not shown at 0.1 | [Routes](tab-routes.md), shared | `51e0693` |
+| Every node is replaced by another build | 2 s | An outage | 0.52 s; 0.62 s on PostgreSQL; 1.1 s with crashes | Only at scale 0.01 | [Routes](tab-routes.md), shared | `5590f30` |
+| A deploy reads a further column | 2 s | 6.2 s | 0.69 s | Only for 800,000 rows | `--fault T:deploy:DIR`, shared | Before `9eaffe3` |
+| `drain_ratio` | 0.6 | 1.1 | 1.52. The source's CPU time per commit may have risen, from 54 to 76 µs to 81 | **Missed** | 8, shared | `1f8236b`, not merged |
+| `copy_ratio` | 4 | 10 | 5.5 to 7.0, from 19 to 22 on that machine | **Missed** | 8, shared | `75634c3` |
+| `update_delay_ratio` | 1.5 | 5.9 | 0.22, only with `experiments/large-transaction-footprints.patch` | Not merged | 8, shared | `1f8236b` |
+| Current after PostgreSQL's failover | 10 s | A copy | 2.0 s | Only at scale 0.02 | `--upstream postgres --fault 5s:failover:0s`, shared | `84ca2c9` |
+| Cores of the catalog checks | 0.1 | 0.3 | 0.087, by fewer checks, for about 6 ms of latency | Met | [The budget](catalog-check-budget.md), shared, three pairs | `cde8750` |
+| The benchmark on PostgreSQL | Scale 0.3 | | Passes at 0.05. Scale 0.3 failed at `c2df117`, before its commits were grouped | Not shown | 7 with `--upstream postgres`, shared | `555c356` |
+| `message_bytes_per_s` | 0.33x | 157 MB/s | 0.31x; 0.31x on English prose, and 0.36x on Chinese | Only at scale 0.02 | 7 with `--scale 0.02`, shared | `d87c804` |
+| `service_cores` | 0.8x | 14.1 | 15.7 to 16.4 | **Missed** | 7, idle, three runs | `830ef6e` |
+| `service_memory_bytes` | 0.8x | 30.3 GiB | 29.7 GiB with an allocator option that was not merged; 46.1 without [the engine's changes](engine-memory.md) | **Missed** | 7, idle, three runs | `830ef6e` |
+| Delivery p99 | 0.4x | 25 to 46 ms | **120 to 390 ms, a regression** | **Missed** | 7, idle | `830ef6e` |
+| `open_tabs_s` | 0.5x | 36 to 46 s | 38 to 51 s | **Missed** | 7, idle, three runs | `830ef6e` |
+| `cross_zone_bytes_per_s` | Report it | | 46.8 MB/s, without standbys and affinity | | 7 with `--scale 0.25 --zones 3`, idle | `c2df117` |
+| Normalized schema: engine cores; disk | 1.8x | 3.2x; 3.7x | 1.7 to 3x; 2x | **Missed** | 7 with `--schema normalized`, shared | `a79b1e2` |
+| The giant team | 1 s | 2.4 s | **47 s, a regression.** Not run again since standbys are shed | **Missed** | 7 with `--scale 0.1 --giant-team --tab-share 0.25`, shared | `d87c804` |
+| A first page under a declared filter | 3x | 260 to 480x | 1.4 to 100x; 4.5x for a label on 20 issues | **Missed** | [`measure_declared_filters.py`](declared-filters.md), shared | `aed2a90` |
+| A search without a match | 3x | A scan | Still a scan: 131 ms | **Missed** | The same | `aed2a90` |
+| The corpus | 50 accepted | 38 | 50, of which 7 read all partitions of a table | Met | `check_corpus.py` | `b718bee` |
 
-Command 1 has medians and ranges of three alternating pairs. The others ran once.
+**Not measured:** a cut-off engine machine; the upgrade at the peak; commits/s on 10M rows, and the source's memory at 50M; 64 and 128 engines against the release;
+scale 2; `--history-scale 10`; the disk for `corpus/bugs`; the cost of a membership policy.
 
 ```sh
-livejoin bench --scale 1 --history-scale 0 --duration 20                # 1
-livejoin bench --scale 0.25 --history-scale 0 --zones 3                 # 2
-livejoin bench --scale 0.1 --history-scale 0 --fault 5s:upgrade:FILE    # 3; repeat it with --duration 100
-livejoin bench --scale 0.3 --history-scale 0 --upstream postgres        # 4; try --postgres-connections and --backlog
+livejoin bench --scale 1 --history-scale 0 --duration 50 --fault 10s:pause:engine:25s                                        # 1
+livejoin bench --scale 0.2 --history-scale 0.1 --warmup 18 --engines 3 --duration 26 --fault 7s:pause:engine:18s             # 2
+livejoin bench --scale 0.1 --history-scale 0.1 --engines 3 --schema normalized --duration 38 --fault 22s:pause:engine:15s    # 3
+livejoin bench --scale 0.1 --history-scale 0 --engines 2 --commit-rate-factor 6 --duration 60 --fault 12s:pause:engine:3s    # 4
+livejoin bench --scale 0.2 --history-scale 0 --engines 3 --duration 70 --fault 3s:reconnect \
+  --fault 3s:kill:engine-0 --fault 3s:kill:engine-1 --fault 3s:kill:engine-2                                                 # 5
+livejoin bench --scale 0.2 --history-scale 0.1 --zones 3 --engines 6 --gateways 9 --duration 50 --fault 10s:pause:zone:30s   # 6
+livejoin bench --scale 1 --history-scale 0 --duration 20                                                                     # 7
+measure_postgres_path.py --binary FILE                                                                                       # 8
 ```
-
-**Not measured since the release:** all Failover, Growth and Queries rows; the upgrade to another build and at the peak; the deploy of a further column; and the
-PostgreSQL rows for commits/s, the three ratios, failover and catalog checks.
 
 ## Unfinished
 
-These local branches are not merged. None has passed CI, an independent test or an alternating benchmark.
-
-| Branch | Content |
-| --- | --- |
-| `unverified` | The overload fix below, `FULL JOIN`, set functions, regular expressions, the order of admission, the memory pool's docs and journal entry, and profiles of an engine |
-| `w-standby` | Gateways keep standbys. One run at scale 0.02 had 443 ms for a frozen engine. C5 still fails |
-| `w-resume` | Resumes read the store with an `as_of` |
-| `w-tabs` | Tabs move before their gateway stops |
-| `w-pipeline`, `w-copy` | Two changes of the source's lookups; an uncompiled draft for synchronized slots |
-
-CI fails twice on `unverified` (`070a1d0`): the committed browser bundle is outdated, and the Firefox test of a killed gateway reports a connection error, whose cause is unknown.
+First: the three regressions above. Standbys are the diagnosed cause of two; that of the p99 is unknown. Then the large-transaction patch, and an idle run of every "shared" row.
 
 ### Exact
 
-Every listed row is fixed. The outside checks ran on the code of `ce105f8`, with the changes of the table below:
+Every listed row is fixed. The outside checks ran on a development build of the code between `1fe3f3e` and `52c7d2c`, with the changes of the table below:
 
 | Check | Result |
 | --- | --- |
 | `wrong_answers.py` and `pooler_session_settings`, unchanged | All 29 cases and that one pass |
-| `check_corpus.py`, `released_data.py` | 38 queries are accepted; the released logs open |
-| `run.py` | 119 of 120 hold at `fd0a47a`, where O4 lacked Prometheus. O4, A7 and the X scripts hold at `ce105f8` |
-| `random_history.py --duration 240`, seeds 9101 to 9103 | Hold, with 988,083 compared results. Before its last two changes, all three failed only the check that assumes consecutive timelines |
-| `livejoin demo`; `livejoin bench --scale 0.25 --history-scale 0` | Serves a live board; passes |
+| `run.py` | 118 of 120 hold. O4 lacked Prometheus. H15's setup failed: its delayed second engine served none of its first queries |
+| `random_history.py --duration 120`, seeds 9301 to 9303 | Hold, with 389,123 compared results |
 
 What remains:
 
-- **A wrong answer is open:** the source tests overloads against a table that shadows the deployed one, and can miss a refusal. The fix is `e484123`, on `unverified`.
 - [X11](X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too.
-- No independent test has covered [N170](N170-unreported-rollback.md)'s mutation ids, D1, D9, E4, E5, E8, `with :ids`, optional claims, mixed clusters, zones, the benchmark's options, `--allow-plaintext` or secret files.
+- No independent test has covered [N170](N170-unreported-rollback.md)'s rolled-back mutation ids, D1, D9, E4, E5, E8, `with :ids`, optional claims, the benchmark's options, `--allow-plaintext` or secret files.
 - Narrow limits that only the journal or the reference states: an overload that is dropped between two catalog checks; rows that the unreleased `93fa5af`
   stored wrongly; an error of an aggregate over all tenants, which can quote any argument; non-ASCII mutation ids in a database that is not UTF-8.
 - The lead of a replaced record below [A16](A16-restored-disks.md)'s gap has an argument and a line in the fault model, but no test.
-- N801's test passes without its fix; `unverified` has a stricter one. N322's and N802's were seen to fail only with planted defects.
+- The tests of N322 and N802 were seen to fail only with planted defects.
 - The tests of N920 and K1 are weaker than their expected failures: 300 ms instead of 800 ms each way, and 51 s instead of 9 s. Neither bug is fixed, and
   [N920](N920-round-trip-of-the-primary-counts-as-lag.md) starts at about 0.4 s of one-way delay instead of 0.7 s.
-- Not measured: mutation ids at the peak's rate, probes with 128 engines and gateways, and every commit after `c2df117`.
+- Not measured: mutation ids at the peak's rate, and probes with 128 engines and gateways.
 
 The outside scripts need these changes, because interfaces have changed:
 
@@ -89,30 +93,52 @@ An independent review found two small losses of coverage in the adapted history:
 
 ### Failover
 
-Step 1 is done, except that the encoder, the send windows and the evaluations keep their own queues, and each role its own lag detection.
-[Explicit states](explicit-states.md) has notes for the other steps. Their merged parts have no independent test, and their journal entries are on the branches.
-
-- Step 2: engines can keep and promote standbys, but no gateway asks for one. The second variant, the planted bugs and the 20,000 seeds are missing.
-- Step 3: only the memory pool exists. Nothing holds a reservation, and `MemoryPressure` remains. `docs/limits.md`, `docs/engine-restarts.md` and the README still describe the former sampling or its thresholds.
-- Step 4: engines fill a ring buffer of events. No resume reads it, although its comment says so. The link for large bodies is not started.
-- Step 5: only `--zone` and the placement of engines exist.
+- Step 2: the second variant, cheaper standbys and the 20,000 seeds are missing. The simulation finds two of five planted bugs; `experiments/undetected-promotion-bugs` has
+  the others. No test sheds standbys end to end. C5 stays open for views without a standby, and has no expected failure: its test now covers views with one.
+- Step 3: old tokens and many views for each user were not run under load. Two overloaded engines can exchange all their views.
+- Step 4: N151 and N471 are open.
+- Step 5: a new tab loses 5 s for each frozen gateway that it tries. The zones of a log shard's replicas are reported, not chosen. N200 and N831 are open.
 
 ### Upgrade
 
-Steps 1 and 3 are done, with these gaps. Steps 2, 4 and 5 are not started.
-
-- Row keys follow the plan, which the cluster version pins. So N562 is open, and an added parameter changes the keys. Fingerprints have 64 bits.
+- Step 4 is not built: no progress, and no refusal without room. O1, N522, N761 and N780 are open.
+- An engine is ready before it has standbys. The simulation's tabs follow no routes.
+- Row keys follow the plan, which the cluster version pins, so an added parameter changes them. Fingerprints have 64 bits.
 - The golden files omit Raft's messages and the writers' system rows. The release must set `RELEASED_VERSION` in `crates/test-goldens`.
-- `--fault upgrade` has run only with one build, and does not finalize. No test has a mixed cluster on PostgreSQL.
 - A deploy request without `allow_breaking` is refused only while a view of the query is open, and `livejoin up` deploys a breaking edit. Two accepted kinds of deploy end
   subscriptions: a negative default of a `LIMIT`, and a new optional claim that tokens carry with another type.
-- The Compose service and the Kubernetes job that deploy have never run.
+- HAProxy ran without TLS, and a Kubernetes control plane accepted the spread and the budgets. No container has run.
 
 ### PostgreSQL
 
-Step 1 exists, but `--upstream postgres` refuses the faults `rewind` and `failover`, `--hot-view-tabs` and `--cluster`, and the baseline on large tables is not recorded.
-Steps 2 to 6 are not started, except that D5 is fixed. CI does not cover PostgreSQL 18.
+- Step 2: the pipeline has shown no gain. There is no routing table. The row store takes about 6 more bytes of memory per row, and its test's bound rose from 4 to 11.
+- Step 3: the parallel copy has no independent test, and bounded WAL retention was not run at the peak's rate.
+- Step 4 is the patch above, which lacks the whole test suite and an independent test. N220 is open.
+- Step 5 has no independent test. Step 6: D4 is open, and D2 can hit a restore that takes over 5 s.
+- `docs/benchmarks/postgres.md` has the figures of an earlier design.
 
-### Speed, Queries, Apps and Release
+### Speed
 
-Nothing is merged. `unverified` has part of step 3 of Queries.
+The compact protocol, affinity and smaller engine state are merged. Affinity saved 24% of the gateways' time at scale 0.03, and up to doubled the first result's p99.
+Not built: wide values stored once, a cheaper normalized schema, flat growth, and the new roofline in `docs/benchmarks.md`. The README's figures are of earlier commits.
+
+### Queries
+
+- Step 1: a shape is planned on the engine's event loop, and no test has a client with endless shapes. Several order fields use no index.
+- Step 2: a policy's truth value is no part of a view's key. The operators in a function's string body are not tested for overloads. Policies are compared with PostgreSQL, but not generated.
+  The independent test did not try row keys or deploys.
+- Step 3: tables without a primary key are refused.
+- Steps 4 and 5 are not started: no indexed search, and V4, V5 and V9 are open.
+- The corpus has not been compared with PostgreSQL on a running cluster.
+
+### Apps
+
+All steps are built. A model that had read only the docs built an application, and what stopped it is fixed.
+
+- `livejoin bench` has no TLS. "Bytes sent" counts those to gateways. Prometheus has no series by tenant, and none for a query's memory or disk.
+- `explain --analyze` gives only totals. The log of slow queries has no test. No real token of an identity provider was tried.
+- The accounting takes about 0.7% of the engines' samples; there was no run without it.
+
+### Release
+
+Not started.
