@@ -141,4 +141,5 @@ All steps are built. A model that had read only the docs built an application, a
 
 ### Release
 
-Not started.
+Not started. `find-flaky-tests` has not run on most new tests. `free_a_few_large_values_that_updates_have_cleared` failed once, probably since its 2,000 commits
+outran the compaction; they are now paced.

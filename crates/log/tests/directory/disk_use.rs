@@ -23,6 +23,8 @@ fn put_rows(driver: &mut Driver, stream: StreamId, rows: impl IntoIterator<Item 
 fn commit_until(driver: &mut Driver, condition: impl Fn(usize) -> bool) -> bool {
     (0..2000).any(|commit_count| {
         put_rows(driver, StreamId { table: TableId(2), ..STREAM }, [(0, 100_000)]);
+        // Compaction has its own thread, which commits to a file system in memory can outrun.
+        std::thread::sleep(std::time::Duration::from_millis(5));
         condition(commit_count)
     })
 }
