@@ -37,7 +37,10 @@ the operations, for merges and for JSON, and are not sent to compact clients. An
 | A static Huffman code or dictionary | It would fit one language |
 | Compression with context | 98 GiB at the peak |
 
-**Results.** `message_bytes_per_s` at `--scale 0.02 --history-scale 0`, one run each on a shared machine. `experiments/real-prose.patch` takes the text from a file.
+**Results.** On an idle machine, in three alternating pairs at `--scale 0.4 --history-scale 0`, `0618553` sent 19.5 MB/s and `0a24ba4` 63.9: **0.305**, in every pair.
+Those runs used [more cores](time-slices.md), and do not separate this protocol's share of that from the standbys'.
+
+The following is `message_bytes_per_s` at `--scale 0.02 --history-scale 0`, one run each on a shared machine. `experiments/real-prose.patch` takes the text from a file.
 
 | Text | JSON | Compact | Ratio |
 | --- | ---: | ---: | ---: |
