@@ -1,4 +1,4 @@
-# One image for every role: `docker run livejoin engine`. See docs/containers.md.
+# One image for every role: `docker run livejoin engine`. See docs/reference/containers.md.
 
 ARG DEBIAN_RELEASE=bookworm
 

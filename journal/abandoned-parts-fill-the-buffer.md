@@ -8,6 +8,6 @@
 
 **Fix.** A server deletes its pending parts if they exceed a flush, all belong to fenced epochs, and it has applied all its entries. No
 record of those epochs can follow. Parts from before its start count as fenced once it has caught up, because
-[no later proposal counts them](L5-delayed-append.md).
+[no later proposal counts them](bugs/L5-delayed-append.md).
 
 **Test.** `scenarios::commit_in_a_new_epoch_after_abandoned_parts_have_filled_all_buffers`. **Cost.** One more kind of journal event.

@@ -31,7 +31,7 @@ A cluster on glibc 2.39 then matched PostgreSQL on 2.36 in 5,120 results of 64 q
 `initcap` also needs the class of every character, and stays refused. ICU's order changes with each Unicode version, and several
 versions can be installed, so it still has to be equal.
 
-A sample cannot prove an equal order, so this [was removed again](E8-sampled-equivalence.md), except for the case tables of a byte order.
+A sample cannot prove an equal order, so this [was removed again](bugs/E8-sampled-equivalence.md), except for the case tables of a byte order.
 
 ## Sort keys under glibc
 
@@ -83,5 +83,5 @@ rely on equal values having equal bytes. A primary key of such a type stays usab
 The generated comparison with PostgreSQL 15.18 ran 9,000 queries under each of `en_US.UTF-8`, `en-US` and `tr` (ICU), with
 `LIVEJOIN_TEST_SEED=1000 LIVEJOIN_TEST_SCALE=15`. It compared 18,297 of them, at 381,028 results, and found no difference.
 
-[The cost](../docs/text.md#cost) is about twice that of `C` when strings differ early. With a common prefix it is five to six
+[The cost](../docs/reference/text.md#cost) is about twice that of `C` when strings differ early. With a common prefix it is five to six
 times, because sorted rows keep 16 bytes of each key and compute both keys again at every tie.

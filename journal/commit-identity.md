@@ -1,10 +1,10 @@
 # A commit is confirmed by its identity
 
 **Problem.** A backend named its commit by an LSN, and a server that has lost WAL writes other commits at the same LSNs. So lost commits were confirmed
-([A10](A10-lsn-of-another-server.md), [N414](N414-second-restore.md)). Where the source could prove nothing it answered `rewound`, so a caller repeated a write
-that had survived ([N400](N400-surviving-commit-is-rewound.md)). About twenty fixes had narrowed both errors, and several caused the next one.
+([A10](bugs/A10-lsn-of-another-server.md), [N414](bugs/N414-second-restore.md)). Where the source could prove nothing it answered `rewound`, so a caller repeated a write
+that had survived ([N400](bugs/N400-surviving-commit-is-rewound.md)). About twenty fixes had narrowed both errors, and several caused the next one.
 
-**Rule.** Only a decoded [mutation id](../docs/postgres.md#reading-your-own-writes) is confirmed. A version survives a reload if the server has not restarted, or if its
+**Rule.** Only a decoded [mutation id](../docs/reference/postgres.md#reading-your-own-writes) is confirmed. A version survives a reload if the server has not restarted, or if its
 WAL has a commit record of the log, with the same LSNs, transaction id and time, that includes the version's commits. It is `rewound` if the WAL provably left the log's
 history below it. Everything else is `outcome_unknown`.
 
@@ -41,6 +41,6 @@ A model that had not written the code tested it on running clusters, each case w
 `synchronous_commit = off`; four failovers among three diverged servers; a restored disk and a new server; the TypeScript client's waits; concurrent retries of a failover while both primaries were killed.
 
 **Broke.** The id of a rolled-back savepoint was confirmed if PostgreSQL had streamed it, since `pgoutput` gives a message the id of the top-level transaction. A Stream Abort now discards the
-transaction's earlier ids, and an [unreported rollback](N170-unreported-rollback.md) all of them (`confirm_no_id_of_a_rolled_back_savepoint_that_was_streamed` and `..._spilled`).
+transaction's earlier ids, and an [unreported rollback](bugs/N170-unreported-rollback.md) all of them (`confirm_no_id_of_a_rolled_back_savepoint_that_was_streamed` and `..._spilled`).
 An id from before the savepoint is then unknown too. Also, `mutation_id=%FF` was confirmed by a commit with the id U+FFFD, and now gets status 400.
-A savepoint without published rows needs [a further proof](N170-unreported-rollback.md).
+A savepoint without published rows needs [a further proof](bugs/N170-unreported-rollback.md).

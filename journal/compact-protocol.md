@@ -23,7 +23,7 @@ So the budget of 48 MB/s needed every one of these, with its own gain from the t
 | Columns once per connection | 1.4 |
 | An empty message as heartbeat | 0.9 |
 
-**Design.** [The format](../docs/compact-protocol.md) is also the engine's encoding, so it is written once per view, and a gateway pastes it. The keys of changed rows follow
+**Design.** [The format](../docs/reference/compact-protocol.md) is also the engine's encoding, so it is written once per view, and a gateway pastes it. The keys of changed rows follow
 the operations, for merges and for JSON, and are not sent to compact clients. An unordered result was already sorted by row id, so it has indexes too.
 
 **What lost.**

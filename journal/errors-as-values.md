@@ -1,13 +1,13 @@
 # Errors as values
 
 **Problem.** An operator failed its view as soon as an expression failed, so the status depended on the plan and on other tenants' rows
-([X1](X1-error-from-another-tenant.md), [N80](N80-nested-condition-error.md)). Six special cases covered some shapes: predicates applied twice,
+([X1](bugs/X1-error-from-another-tenant.md), [N80](bugs/N80-nested-condition-error.md)). Six special cases covered some shapes: predicates applied twice,
 an order of fallible joins, an order of subqueries below `OR`, gates per row, deferred union columns, and a trace of each unreadable row.
 
 | Option | Outcome |
 | --- | --- |
 | More ordering rules | No order suits two operands that can both fail |
-| A subquery that predicts each failure | Built earlier: 20 s instead of 0.04 s ([N981](N981-failure-test-scans-the-inner-table.md)) |
+| A subquery that predicts each failure | Built earlier: 20 s instead of 0.04 s ([N981](bugs/N981-failure-test-scans-the-inner-table.md)) |
 | An error field in every row change | Not built: every query would pay for it |
 | Error values, and hidden columns only where a condition can fail | Chosen |
 
@@ -46,4 +46,4 @@ access through an error. These broke, and have tests in `noninterference.rs`:
 | Another tenant failed `DISTINCT ON (team_id, ...)`, a limited union and a recursive lookup | The error replaced the tenant column, although it was equal in all rows | Such columns are traced through filters, maps, unions and recursions, and keep their values |
 | A NULL tenant condition in a `CASE` branch or before `= true` excluded nothing | Those operands were evaluated as values | They are evaluated as conditions |
 
-The reference evaluator had the first two mistakes too, since it implements the same rules. [X11](X11-failed-tenant-condition.md) remains.
+The reference evaluator had the first two mistakes too, since it implements the same rules. [X11](bugs/X11-failed-tenant-condition.md) remains.

@@ -17,7 +17,7 @@ four times, and the fix for a slow handshake had reached three. This entry is a 
 
 No timer hides a lost wake-up. Such a fetch waits forever, which the simulation reports as no recovery.
 
-**A wrong guess.** The test of [N640](N640-unchanged-resume-after-a-reset.md) failed afterwards, and seemed to show a changed resume. Its final random transaction had changed the result again, so
+**A wrong guess.** The test of [N640](bugs/N640-unchanged-resume-after-a-reset.md) failed afterwards, and seemed to show a changed resume. Its final random transaction had changed the result again, so
 the reset was right. The test now waits for the answer first.
 
 ## The gateway
@@ -70,4 +70,4 @@ the trigger. N961 bounds bytes and N1001 the delay of a cheap view, so one desig
 ## An independent test
 
 Another model found no lost wake-up: neither in 48 deploys with 8 rewinds and 8 killed engines among resuming tabs, nor in 30 simulated seeds that also changed the memory pressure
-every 75 ms. An expiring lease woke its fetch, but [restarted its load](N1103-load-outlasts-its-lease.md). N640's test still reaches its case: without the check for an unchanged result, it fails with a reset.
+every 75 ms. An expiring lease woke its fetch, but [restarted its load](bugs/N1103-load-outlasts-its-lease.md). N640's test still reaches its case: without the check for an unchanged result, it fails with a reset.

@@ -26,7 +26,7 @@ ones. A test with 33 resumes showed 26% more delay than the fair share, so now o
 bad resumes of its own tenant, against under 0.4 s before. Resumes and whole results now alternate.
 
 **Subjects.** A fixed quota would break an application whose visitors share one token, even on an idle gateway. So a subject may
-hold as much as remains free. A buffer counts [once toward each subject](N545-reader-pays-for-blocked-tabs.md) that holds it.
+hold as much as remains free. A buffer counts [once toward each subject](bugs/N545-reader-pays-for-blocked-tabs.md) that holds it.
 
 **Memory** is judged by the resident size, since that is what the kernel limits. Counting in the allocator would react at once to a
 free, but costs every allocation and misses fragmentation; it was not built. The first version refused views for as long as the

@@ -1,7 +1,7 @@
 # The fault schedules on one machine
 
 The schedules had run only on virtual machines, with an injector outside the repository. `scripts/run_fault_schedule.py` now runs them
-[in network namespaces](../docs/history-check.md#on-one-machine), with the strict check and whole resets.
+[in network namespaces](../docs/internals/history-check.md#on-one-machine), with the strict check and whole resets.
 
 ## Runs
 
@@ -10,7 +10,7 @@ The commit is that of the service. All verdicts are from the final checker. No r
 
 | Schedule | Commit | Slowest delivery on healthy nodes | Verdict |
 | --- | --- | ---: | --- |
-| `fixed`, without `shift-clocks` | `91cb728` | 1.18 s | **Failed:** five late resumes, which is [N200](N200-gateways-of-a-lost-machine.md) |
+| `fixed`, without `shift-clocks` | `91cb728` | 1.18 s | **Failed:** five late resumes, which is [N200](bugs/N200-gateways-of-a-lost-machine.md) |
 | `fixed`, with the client's new order of gateways | `b793722` | 1.12 s | Passed |
 | `random` | `91cb728` | 1.09 s | Passed |
 | `log-faults` | `91cb728` | 0.59 s | Passed |
@@ -21,8 +21,8 @@ The commit is that of the service. All verdicts are from the final checker. No r
 | The same, without another run on its cores | `2f99f49` | 1.31 s | Passed |
 | Eight isolations of an engine machine at `--scale 0.01`, with `--fork-interval 500ms` | `b24e6ef` | 1.31 s | Passed |
 
-[K4](K4-whole-resets.md) and [K5](K5-full-gateways.md) have the runs with slow links and full gateways. Earlier versions of the checker reported
-[two kinds of false violation](F2-recorder-left-gateways-early.md) in the runs of `fixed`.
+[K4](bugs/K4-whole-resets.md) and [K5](bugs/K5-full-gateways.md) have the runs with slow links and full gateways. Earlier versions of the checker reported
+[two kinds of false violation](bugs/F2-recorder-left-gateways-early.md) in the runs of `fixed`.
 
 **The delivery of 2.36 s.** A rewind with whole resets came 0.26 s after the isolation of an engine machine, at a load average of 128, while another run
 and a build used the same cores. The repetition had its rewind 0.4 s after the isolation, and the last run was aimed at that coincidence. Neither missed the limit. So

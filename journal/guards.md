@@ -1,9 +1,9 @@
 # Guards that are safe by construction
 
 **Problem.** A guard and its query read the same parameters, but nothing made them read them alike. `check` searched for unsafe
-patterns, in 900 lines. Each round of fixes left a leak ([N135](N135-optional-and-list-parameters.md),
-[N812](N812-guards-that-resemble-a-full-test.md), [N1012](N1012-weak-case-conditions.md)) or refused a correct guard
-([N241](N241-correct-guards-refused.md), [N980](N980-sound-alternatives-are-refused.md)). Five forms still leaked at `0a24ba4`.
+patterns, in 900 lines. Each round of fixes left a leak ([N135](bugs/N135-optional-and-list-parameters.md),
+[N812](bugs/N812-guards-that-resemble-a-full-test.md), [N1012](bugs/N1012-weak-case-conditions.md)) or refused a correct guard
+([N241](bugs/N241-correct-guards-refused.md), [N980](bugs/N980-sound-alternatives-are-refused.md)). Five forms still leaked at `0a24ba4`.
 
 | Option | Outcome |
 | --- | --- |
@@ -14,7 +14,7 @@ patterns, in 900 lines. Each round of fixes left a leak ([N135](N135-optional-an
 
 **Design.** Three rules, in `crates/sql/src/guard`:
 
-1. A guard selects only constants. One that does not is refused itself, so a stored one discloses no column ([X9](X9-guard-columns.md)).
+1. A guard selects only constants. One that does not is refused itself, so a stored one discloses no column ([X9](bugs/X9-guard-columns.md)).
 2. The query uses a guarded parameter as a key. The check reads the bound statement, so a new optimizer cannot change what is accepted.
 3. The guard must pass for the array, and for each element alone. With rule 2, an array reads only keys that the client could read one by one.
 

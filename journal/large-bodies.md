@@ -1,7 +1,7 @@
 # Large bodies beside small deltas
 
-**Problem.** A view's events cross a link in order. So its deltas waited for a large first result of another tab ([N541](N541-first-result-delays-its-view.md)), and all that
-accumulated behind a result were sent one by one ([N651](N651-backlog-behind-a-first-result.md), [N655](N655-burst-behind-an-answer.md)).
+**Problem.** A view's events cross a link in order. So its deltas waited for a large first result of another tab ([N541](bugs/N541-first-result-delays-its-view.md)), and all that
+accumulated behind a result were sent one by one ([N651](bugs/N651-backlog-behind-a-first-result.md), [N655](bugs/N655-burst-behind-an-answer.md)).
 
 | Option | Outcome |
 | --- | --- |
@@ -15,4 +15,4 @@ A merge is kept only if it halves the bytes, since a gap can make a connection w
 **Tests.** The three expected failures are now tests. The seeds use small slices: 400 of them had 34 merges and 23 detached results. No time was measured on real processes.
 
 **Limits.** Over 16 MiB of waiting deltas are not merged, since that is one step. A large reset or resume still delays its view, and a detached result does not move to a faster link.
-The send window stays, and with it [N471](N471-large-delta-slow-start.md).
+The send window stays, and with it [N471](bugs/N471-large-delta-slow-start.md).

@@ -4,7 +4,7 @@
 
 Each role has its own fault tests, and the benchmark checks results with a model of its own. All of them were written
 together with the code, and ran on one machine, where nothing is partitioned and no unsynced write is lost. The guarantees in
-[docs/guarantees.md](../docs/guarantees.md) needed a check that shares none of their assumptions.
+[docs/reference/guarantees.md](../docs/reference/guarantees.md) needed a check that shares none of their assumptions.
 
 ## Design
 
@@ -255,7 +255,7 @@ A reader who wrote neither the product nor these four changes compared them with
 - **`--removed-gateways`: justified.** The time guarantee requires the client's gateway to be healthy, and the manual takes a removed gateway
   out of the clients' list. The option changes only the choice of new connections and queries. Clients that keep the dead address are not checked.
 
-[docs/history-check.md](../docs/history-check.md#time-limits) now states the limits, including the client's 50 s.
+[docs/internals/history-check.md](../docs/internals/history-check.md#time-limits) now states the limits, including the client's 50 s.
 
 ## The schedules were reconstructed
 
@@ -328,7 +328,7 @@ By a reader who wrote neither the product nor these changes. None changes a limi
 - **`3c3e8b8` and `41494b9`, the PostgreSQL tests: as strict.** The statements and assertions are the same. The tests now wait until the source is stopped,
   or waits for their own transaction, so they always reach the interleaving that they describe.
 
-The same reader compared docs/guarantees.md with the rules, the README and the other pages at `8fbafc3`. Every test that it named existed. It lacked
+The same reader compared docs/reference/guarantees.md with the rules, the README and the other pages at `8fbafc3`. Every test that it named existed. It lacked
 21 guarantees, all of which had tests, and now lists them.
 
 ## Runs with the reconstructed schedules

@@ -30,7 +30,7 @@ byte instead. A node announces itself again when the version rises, since its pe
 | Derive row keys and the order of ties from the query alone | A page breaks ties in the order of its index, and a join omits the id of a side with at most one row. Both depend on the join order, and a canonical order would have to read all tied rows |
 | **Derive the fingerprint from the binder, and pin the planner by the cluster version** | Chosen. A planner change that alters keys costs one condition for one release, and one reset of those queries |
 
-So [N562](N562-plan-depends-on-not-null.md) remains: a migration can still change a plan, and with it the row keys.
+So [N562](bugs/N562-plan-depends-on-not-null.md) remains: a migration can still change a plan, and with it the row keys.
 
 The fingerprint is BLAKE3 instead of XXH3, and still has 64 bits. Matching a given query takes 2^64 attempts, but a pair of colliding queries only 2^32.
 It must be widened before clients can choose both.

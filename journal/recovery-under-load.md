@@ -130,7 +130,7 @@ The two builds also differ by five minutes of other commits. The remaining incid
 
 ## Rolling restarts: not solved
 
-[K2](K2-drain-timeout.md) has the later fix. Gradual moves were limited to 16 unanswered fetches per link, to protect a restarted engine from 27 gateways. With 4 engines
+[K2](bugs/K2-drain-timeout.md) has the later fix. Gradual moves were limited to 16 unanswered fetches per link, to protect a restarted engine from 27 gateways. With 4 engines
 a drain then hit its 20 s timeout. The limit is now 384 divided by the number of engines, and at least 16.
 
 | `rolling-restart:engine` | Load average | Slowest delivery | Drains that timed out |

@@ -1,6 +1,6 @@
 # A restart listed parts as missing that its own snapshots covered
 
-**Found by** [the stricter schedule](F5-disk-faults-in-the-simulation.md) of the log's simulation, with seed 783.
+**Found by** [the stricter schedule](bugs/F5-disk-faults-in-the-simulation.md) of the log's simulation, with seed 783.
 
 **Symptom.** A server repaired itself and was ready. All servers crashed, and another one lost its disk. No server became ready again,
 although every row was on some disk.

@@ -30,6 +30,6 @@ when `resume_bytes_max` is set. `log_reads` counts inputs, so the bound of `serv
 
 ## Next steps
 
-1. [N151](N151-resume-across-a-copy.md) remains: the applications from before a copy are only in memory. The stored schema should name the table that a copy replaced.
+1. [N151](bugs/N151-resume-across-a-copy.md) remains: the applications from before a copy are only in memory. The stored schema should name the table that a copy replaced.
 2. Deploys that build beside the old state (O1, N522, N780, the load of N761) are not started. For N522 the source must publish the staged table before the switch.
 3. Repeat the real-process cases of N682 and N961 at a budget of 512 MiB, and test a resume on a full disk.

@@ -3,8 +3,8 @@
 ## The problem
 
 [The first design](freshness.md) sent the writer's clock one way, and each hop estimated its offset. One-way messages cannot tell an offset from a constant delay.
-So each rule that forgave a step of a clock also hid a delay ([N851](N851-delay-adopted-as-an-offset.md), [N991](N991-silence-hides-a-delay.md), [E2](E2-constant-delay.md)),
-and each rule that kept a delay reported current rows as old ([N801](N801-consecutive-failovers-accumulate-lag.md), [N802](N802-step-of-the-writer-clock.md), [N990](N990-suspended-writer-and-log.md)).
+So each rule that forgave a step of a clock also hid a delay ([N851](bugs/N851-delay-adopted-as-an-offset.md), [N991](bugs/N991-silence-hides-a-delay.md), [E2](bugs/E2-constant-delay.md)),
+and each rule that kept a delay reported current rows as old ([N801](bugs/N801-consecutive-failovers-accumulate-lag.md), [N802](bugs/N802-step-of-the-writer-clock.md), [N990](bugs/N990-suspended-writer-and-log.md)).
 
 ## The options
 
@@ -28,10 +28,10 @@ The cause of staleness still travels one way, as `WriterStatus`. It never makes 
 
 ## What it costs
 
-- The round trip counts as lag ([N920](N920-round-trip-of-the-primary-counts-as-lag.md)).
+- The round trip counts as lag ([N920](bugs/N920-round-trip-of-the-primary-counts-as-lag.md)).
 - A starting gateway knows no age, so it is ready only after its first round trip. The first version also waited after a restore had replaced the log. Five tests of restores then got status 503 from
   a running gateway, so now only a start waits.
-- A writer that reaches only the leader still relies on that leader's step-down timeout to confirm its epoch ([N800](N800-deposed-primary-attests-old-rows.md)).
+- A writer that reaches only the leader still relies on that leader's step-down timeout to confirm its epoch ([N800](bugs/N800-deposed-primary-attests-old-rows.md)).
 
 ## The check
 
@@ -46,4 +46,4 @@ Another model compared tabs and one-shot answers with the times of acknowledged 
 - **Held:** delays of 3 to 4 s in either direction at the log servers or engines, and from PostgreSQL; pauses of each role, of all nodes and of the walsender; kills; and takeovers during a delay.
   A member that was revoked during a pause of 34 s got no rows.
 - **No false `stale`:** with 12 engines and 8 gateways on four cores, with 50 ms each way on every link, or with one slow, paused or killed engine or log server.
-- **Broke:** no round trip, but what follows it: [N1100](N1100-failover-restarts-the-lag.md), [N1101](N1101-unsent-change-is-no-lag.md) and [N1102](N1102-answer-ages-in-the-client.md).
+- **Broke:** no round trip, but what follows it: [N1100](bugs/N1100-failover-restarts-the-lag.md), [N1101](bugs/N1101-unsent-change-is-no-lag.md) and [N1102](bugs/N1102-answer-ages-in-the-client.md).

@@ -83,6 +83,6 @@ found these wrong guesses, all fixed:
 - The sum of the single value `-0` is `-0`.
 - The date and interval parsers accepted malformed input, such as `2091-02-06-13:09:55` and `-+3.37 s`.
 
-Later seeds, at five times the default scale, found three differences that remain. They are documented in docs/types.md
+Later seeds, at five times the default scale, found three differences that remain. They are documented in docs/reference/types.md
 and excluded by name in the test: years above 200,000, punctuation that PostgreSQL ignores in an interval, and an invalid
 `LIKE` pattern such as `%_\`, which is false here and an error there when the text ends first.

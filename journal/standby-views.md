@@ -1,7 +1,7 @@
 # Standby views
 
 **Problem.** A view existed on one engine, so a failover rebuilt it from disk just as capacity was lost: 8 s when one of three engines froze
-([C5](C5-takeover-delays-healthy-engines.md), [K3](K3-failure-beside-a-healthy-replica.md)). That cost also forced a slow detection, of 1 s.
+([C5](bugs/C5-takeover-delays-healthy-engines.md), [K3](bugs/K3-failure-beside-a-healthy-replica.md)). That cost also forced a slow detection, of 1 s.
 
 ## Options
 

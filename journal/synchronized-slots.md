@@ -1,6 +1,6 @@
 # Continuing on a synchronized slot
 
-**Problem.** Since [A12](A12-failover-slot.md), every new PostgreSQL timeline caused a reload, although the manual said that a surviving slot avoids it (D11).
+**Problem.** Since [A12](bugs/A12-failover-slot.md), every new PostgreSQL timeline caused a reload, although the manual said that a surviving slot avoids it (D11).
 Results were old for a whole copy, and then every subscription was reset.
 
 **Design.** From PostgreSQL 17 on, the source sets `FAILOVER` on its slot. It continues on a new timeline if all of these hold, and reloads otherwise:

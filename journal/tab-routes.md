@@ -1,7 +1,7 @@
 # Routes: one rule for a tab's gateway
 
 **Problem.** A draining gateway closed its tabs, which were `stale` until they had resumed. A tab did not know which gateways fail together
-([N200](N200-gateways-of-a-lost-machine.md)). And a team's tabs were spread over all gateways, so each gateway followed each engine.
+([N200](bugs/N200-gateways-of-a-lost-machine.md)). And a team's tabs were spread over all gateways, so each gateway followed each engine.
 
 **Design.** The gateway knows zones, placement and drains, so it decides, and sends a `route`. `directory.rs` has the rule, and `drain.rs` the pace.
 A move is an ordinary resume on a second socket. The old one delivers until the new one is open, and keeps the views open until they have resumed.
@@ -75,7 +75,7 @@ changes plans. These runs are at `--scale 0.01`, and had no wrong result, lost c
 | One of two zones, and then a rollback. The load ended 30 s into its 56 s, which begin with the upgraded nodes | 0.24 s |
 
 A rolling restart at `--scale 0.1` is **not** shown to hold 2 s. One run had 3.4 s, with 0.9 s before any node stopped. Another, on a machine with twice that
-load, fell 76 s behind. In both, [engines' drains timed out](K2-drain-timeout.md). With that fixed, at `51e0693`,
+load, fell 76 s behind. In both, [engines' drains timed out](bugs/K2-drain-timeout.md). With that fixed, at `51e0693`,
 `--scale 0.05 --history-scale 0 --gateways 3 --duration 105 --fault 1s:rolling-restart` had no timeout and no disconnect:
 
 | Upstream | Restart | Slowest from a commit's arrival |

@@ -66,14 +66,14 @@ Every listed row is fixed. The outside checks ran on a development build of the 
 
 What remains:
 
-- [X11](X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too.
-- No independent test has covered [N170](N170-unreported-rollback.md)'s rolled-back mutation ids, D1, D9, E4, E5, E8, `with :ids`, optional claims, the benchmark's options, `--allow-plaintext` or secret files.
+- [X11](bugs/X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too.
+- No independent test has covered [N170](bugs/N170-unreported-rollback.md)'s rolled-back mutation ids, D1, D9, E4, E5, E8, `with :ids`, optional claims, the benchmark's options, `--allow-plaintext` or secret files.
 - Narrow limits that only the journal or the reference states: an overload that is dropped between two catalog checks; rows that the unreleased `93fa5af`
   stored wrongly; an error of an aggregate over all tenants, which can quote any argument; non-ASCII mutation ids in a database that is not UTF-8.
-- The lead of a replaced record below [A16](A16-restored-disks.md)'s gap has an argument and a line in the fault model, but no test.
+- The lead of a replaced record below [A16](bugs/A16-restored-disks.md)'s gap has an argument and a line in the fault model, but no test.
 - The tests of N322 and N802 were seen to fail only with planted defects.
 - The tests of N920 and K1 are weaker than their expected failures: 300 ms instead of 800 ms each way, and 51 s instead of 9 s. Neither bug is fixed, and
-  [N920](N920-round-trip-of-the-primary-counts-as-lag.md) starts at about 0.4 s of one-way delay instead of 0.7 s.
+  [N920](bugs/N920-round-trip-of-the-primary-counts-as-lag.md) starts at about 0.4 s of one-way delay instead of 0.7 s.
 - Not measured: mutation ids at the peak's rate, and probes with 128 engines and gateways.
 
 The outside scripts need these changes, because interfaces have changed:

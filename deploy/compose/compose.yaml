@@ -1,4 +1,4 @@
-# A cluster on one machine that follows a PostgreSQL database. See docs/containers.md.
+# A cluster on one machine that follows a PostgreSQL database. See docs/reference/containers.md.
 
 name: livejoin
 

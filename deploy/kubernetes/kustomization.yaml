@@ -1,4 +1,4 @@
-# A cluster that follows a PostgreSQL database. See docs/containers.md.
+# A cluster that follows a PostgreSQL database. See docs/reference/containers.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [nodes.yaml, log.yaml, source.yaml, engine.yaml, gateway.yaml]

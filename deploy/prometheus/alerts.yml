@@ -1,4 +1,4 @@
-# Alert rules for nodes that are scraped by the job `livejoin`. docs/monitoring.md says how to respond.
+# Alert rules for nodes that are scraped by the job `livejoin`. docs/reference/monitoring.md says how to respond.
 groups:
   - name: livejoin
     rules:

@@ -1,4 +1,4 @@
-/** Decodes the binary messages of the compact protocol, which `docs/protocol.md` defines. */
+/** Decodes the binary messages of the compact protocol, which `docs/reference/compact-protocol.md` defines. */
 
 import { decompress } from "fzstd";
 

@@ -22,7 +22,7 @@ const SUBSCRIBED = joinBytes(
   ...[[0, 1, 0xd2, 6], [1, 2 * 37 + 1], HANDLE, [4, 0, DESCRIPTION.length], DESCRIPTION],
   ...[8 * 4 + 4, "open", 0, "key-number-1", [2, 4 * 31, 4 * 4 + 1], 8, "key-number-2", [2, 2, 3]],
 );
-/** Sets the first row's status to "done", and moves that row to the end. The example of `docs/protocol.md`. */
+/** Sets the first row's status to "done", and moves that row to the end. The example of `docs/reference/compact-protocol.md`. */
 const UPDATE = joinBytes([1, 1, 0xdd, 6], [1, 2 * 10], [1, 2, 3, 4, 5, 6, 7, 8], 0x24, "done", [1, 2, 0x11], [3, 1]);
 
 function applyMessages(...messages: Uint8Array[]) {

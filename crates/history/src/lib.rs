@@ -1,4 +1,4 @@
-//! Records what writers and tabs send and receive, and checks that history against `docs/guarantees.md`.
+//! Records what writers and tabs send and receive, and checks that history against `docs/reference/guarantees.md`.
 //!
 //! The crate uses only the public HTTP and WebSocket interfaces and depends on no other livejoin crate. Expected
 //! results come from SQLite.

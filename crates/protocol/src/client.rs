@@ -1,4 +1,4 @@
-//! Messages between a client and a gateway: one JSON object per WebSocket text message. See `docs/protocol.md`.
+//! Messages between a client and a gateway: one JSON object per WebSocket text message. See `docs/reference/protocol.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The binary form of `subscribed`, `update` and `heartbeat`, which `docs/protocol.md` defines. [`crate::change`] has the
+//! The binary form of `subscribed`, `update` and `heartbeat`, which `docs/reference/compact-protocol.md` defines. [`crate::change`] has the
 //! operations within a result.
 //!
 //! The only state of a connection is the list of the result descriptions that it has been sent.

@@ -1,4 +1,4 @@
-//! Lets one type have the encodings of several protocol versions. docs/compatibility.md has the rules for a change.
+//! Lets one type have the encodings of several protocol versions. docs/internals/compatibility.md has the rules for a change.
 
 use std::cell::Cell;
 

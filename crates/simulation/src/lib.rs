@@ -1,5 +1,5 @@
 //! A deterministic simulation of a whole cluster: the real log servers, primaries, engines and gateways, with simulated
-//! links, disks and clocks, all driven by one seed on one thread. See `docs/simulation.md`.
+//! links, disks and clocks, all driven by one seed on one thread. See `docs/internals/simulation.md`.
 
 mod client;
 mod cluster;

@@ -41,7 +41,7 @@ pub fn check_golden_file(name: &str, list_lines: impl Fn(ProtocolVersion) -> Vec
         let removed_lines = expected.difference(&actual).map(|line| format!("- {line}\n"));
         let added_lines = actual.difference(&expected).map(|line| format!("+ {line}\n"));
         let remedy = match is_frozen {
-            true => "is released, so the change needs a new version; see docs/compatibility.md",
+            true => "is released, so the change needs a new version; see docs/internals/compatibility.md",
             false => "is not released; run scripts/update-goldens",
         };
         let difference = String::from_iter(removed_lines.chain(added_lines));

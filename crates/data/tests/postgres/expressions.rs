@@ -112,7 +112,7 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
     }
 }
 
-/// The differences that docs/types.md lists.
+/// The differences that docs/reference/types.md lists.
 fn is_documented_difference(message: &str, operands: &[Operand], actual: &Outcome, expected: &Outcome) -> bool {
     let has_operand = |data_type: DataType| operands.iter().any(|operand| operand.data_type == data_type);
     let has_untyped_operand = has_operand(DataType::Unknown);

@@ -49,7 +49,7 @@ const EMPTY_PEER_TICK_COUNT: u32 = 20;
 /// Empty voters create a log after this many ticks even if some non-voter has not reported.
 const NON_VOTER_TICK_COUNT: u32 = 20;
 const NON_VOTER_REMEDY: &str = ": unless this server rebuilds itself, keep its files and start it with an older copy or \
-    an empty data directory, as docs/log.md describes";
+    an empty data directory, as docs/reference/log.md describes";
 
 #[derive(Default)]
 pub struct Recovery {

@@ -1,6 +1,6 @@
 //! The encoding of a change to a result. An engine writes it once per view, and gateways paste it into compact messages.
 //!
-//! The encoding is a sequence of *operations*, which `docs/protocol.md` defines, followed by the key of each updated,
+//! The encoding is a sequence of *operations*, which `docs/reference/compact-protocol.md` defines, followed by the key of each updated,
 //! deleted and moved row. Operations name those rows by index, so compact clients do not get these keys. A gateway needs them
 //! to merge changes, and to write JSON.
 //!
