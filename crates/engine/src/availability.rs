@@ -9,7 +9,7 @@ use livejoin_protocol::view::{Availability, AvailabilityReport, PARTITION_LOAD_M
 use livejoin_reader::LogReader;
 
 use crate::bases::Bases;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a part must be missing for its input to be reported as delayed, and as unavailable.
@@ -34,13 +34,13 @@ pub(crate) struct AvailabilityReporter {
 
 impl AvailabilityReporter {
     /// Returns whether `report` has changed. Visits the streams of a partition only after a load or during a stall.
-    pub fn update_report(&mut self, replica: &mut Replica, reader: &LogReader, now: Instant) -> bool {
+    pub fn update_report(&mut self, replica: &mut EngineReplica, reader: &LogReader, now: Instant) -> bool {
         if Some(now) < self.next_update_at {
             return false;
         }
         self.next_update_at = Some(now + UPDATE_INTERVAL);
         let stalls = find_stalls(replica, reader, now);
-        let Replica { application, inputs, views, dataflow, refuses_standbys, is_busy, .. } = replica;
+        let EngineReplica { application, inputs, views, dataflow, refuses_standbys, is_busy, .. } = replica;
         let mut changed_partitions = inputs.take_changed_partitions();
         let mut new_tables = BTreeSet::new();
         for &partition in &changed_partitions {
@@ -102,7 +102,7 @@ impl AvailabilityReporter {
 }
 
 /// Returns the inputs that wait for a part from the log, or for rows from the disk.
-fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<InputId, Availability> {
+fn find_stalls(replica: &EngineReplica, reader: &LogReader, now: Instant) -> BTreeMap<InputId, Availability> {
     let missing_parts = reader.get_stalled_inputs().map(|stalled| (stalled.input, stalled.since));
     // The reads of a backlog of fetches delay each other, which is no reason to move live views to another cold replica.
     let is_sorting = |input: &InputId| replica.bases.as_ref().is_some_and(|bases| bases.is_sorting(*input));

@@ -12,7 +12,7 @@ use livejoin_monitor::Cost;
 use rustc_hash::FxHashMap;
 
 use crate::EngineMetrics;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 use crate::views::Views;
 
 /// Rates are those of the last complete window.
@@ -177,7 +177,7 @@ impl CostMeter {
     }
 }
 
-impl Replica {
+impl EngineReplica {
     /// Visits every lane.
     pub fn compute_costs(&self) -> BTreeMap<Payer, Cost> {
         let queries = self.views.queries.iter();

@@ -9,7 +9,7 @@ use livejoin_progress::{Frontiers, Version};
 use serde::Serialize;
 
 use crate::engine::Engine;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 
 /// Parts routinely trail their record by less than this.
 pub(crate) const REPORTED_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -38,7 +38,7 @@ pub(crate) struct DelayedInput {
 
 impl Engine {
     /// Returns the inputs that have held a view back for `REPORTED_DELAY_MIN`, the longest delay first.
-    pub(crate) fn list_delayed_inputs(&self, replica: &Replica, now: Instant) -> Vec<DelayedInput> {
+    pub(crate) fn list_delayed_inputs(&self, replica: &EngineReplica, now: Instant) -> Vec<DelayedInput> {
         let stalled_inputs = self.reader.get_stalled_inputs().map(|stalled| DelayedInput {
             input: stalled.input,
             stream: stalled.stream,
@@ -53,7 +53,7 @@ impl Engine {
         inputs
     }
 
-    fn find_awaited_loads(&self, replica: &Replica, now: Instant) -> BTreeMap<InputId, DelayedInput> {
+    fn find_awaited_loads(&self, replica: &EngineReplica, now: Instant) -> BTreeMap<InputId, DelayedInput> {
         let (mut inputs, mut loading_streams) = (BTreeMap::new(), None);
         let fetches = self.fetches.iter_blocked_fetches().take(INSPECTED_FETCH_COUNT_MAX);
         for fetch in fetches.filter(|fetch| fetch.received_at + REPORTED_DELAY_MIN <= now) {
@@ -81,7 +81,10 @@ impl Engine {
     }
 
     /// Returns the plans whose inputs are complete beyond what they have processed, with the start of that backlog.
-    pub(crate) fn list_backlogs<'a>(&'a self, replica: &'a Replica) -> impl Iterator<Item = (PlanId, Instant)> + 'a {
+    pub(crate) fn list_backlogs<'a>(
+        &'a self,
+        replica: &'a EngineReplica,
+    ) -> impl Iterator<Item = (PlanId, Instant)> + 'a {
         replica.dataflow.list_pending_plans(&self.reader).filter_map(|pending| {
             let record = self.reader.get_record_times().find_record_after(pending.complete_version)?;
             let inputs = replica.views.queries[&pending.plan.fingerprint].query.get_inputs(pending.plan.partition);

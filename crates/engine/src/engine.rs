@@ -25,7 +25,7 @@ use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
-use crate::replica::{Replica, STEP_ROW_COUNT};
+use crate::replica::{EngineReplica, STEP_ROW_COUNT};
 use crate::shedding::BusyPeriod;
 use crate::update_lag::{LagSample, LoadLevel, OVERDUE_PLAN_COUNT_MAX, UpdateLag};
 use crate::verification::Verification;
@@ -60,7 +60,7 @@ pub struct Engine {
     pub(crate) config: EngineConfig,
     pub(crate) reader: LogReader,
     /// Present once the log has an application.
-    pub(crate) replica: Option<Replica>,
+    pub(crate) replica: Option<EngineReplica>,
     pub(crate) gateways: Gateways,
     pub(crate) fetches: Fetches,
     pub(crate) published: PublishedFrontier,
@@ -213,7 +213,7 @@ impl Engine {
                 }
                 (ReaderEvent::HeadConfirmed { request_id, head }, replica) => {
                     let restart_number = self.reader.get_writer_status().map(|it| get_restart_number(it.epoch));
-                    let may_precede_gap = replica.as_ref().is_some_and(|Replica { application, .. }| {
+                    let may_precede_gap = replica.as_ref().is_some_and(|EngineReplica { application, .. }| {
                         !application.is_from_postgres()
                             && restart_number != Some(application.writer_state.restart_number)
                     });
@@ -330,7 +330,7 @@ impl Engine {
                 let bases =
                     self.idle_store.take().map(|store| Bases::open(store, *storage, memory_pool.clone(), log_id));
                 self.replica =
-                    Some(Replica::new(application, version, log_id, &self.config, bases, self.metrics.clone()));
+                    Some(EngineReplica::new(application, version, log_id, &self.config, bases, self.metrics.clone()));
             }
         }
         self.gateways.invalidate_contexts();
@@ -471,7 +471,7 @@ impl Engine {
     }
 }
 
-fn create_log_context(reader: &LogReader, replica: &Replica) -> LogContext {
+fn create_log_context(reader: &LogReader, replica: &EngineReplica) -> LogContext {
     let state = reader.get_log_state().expect("a replica follows a log");
     LogContext {
         log_tag: replica.log_tag,
@@ -541,7 +541,7 @@ impl Node for Engine {
             replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT);
             has_read_rows = self.exchange_reads(environment);
         }
-        if let Some(Replica { cost_meter, dataflow, views, metrics, .. }) = &mut self.replica {
+        if let Some(EngineReplica { cost_meter, dataflow, views, metrics, .. }) = &mut self.replica {
             let work_ended_at = environment.get_time();
             cost_meter.count_poll(dataflow, work_ended_at - work_started_at);
             cost_meter.advance_window(views, metrics, work_ended_at);
@@ -576,7 +576,7 @@ impl Node for Engine {
     }
 
     fn is_ready(&self) -> bool {
-        let is_loaded = self.replica.as_ref().is_some_and(Replica::has_loaded_partitions);
+        let is_loaded = self.replica.as_ref().is_some_and(EngineReplica::has_loaded_partitions);
         let has_collations = self.get_application().is_some_and(|it| it.find_collation_mismatch().is_none());
         self.placement.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
     }

@@ -25,7 +25,7 @@ pub(crate) struct FrontierDemand {
     credit: u32,
     /// The advances that remain to be streamed.
     streamed_advance_count: u32,
-    /// Whether the newest batch had `Batch::is_streaming`.
+    /// Whether the newest batch had `ViewBatch::is_streaming`.
     is_advance_promised: bool,
 }
 
@@ -72,7 +72,7 @@ impl FrontierDemand {
         self.sent_frontier
     }
 
-    /// Returns the value of `Batch::is_streaming`.
+    /// Returns the value of `ViewBatch::is_streaming`.
     pub fn record_batch(&mut self, frontier: Frontier) -> bool {
         while self.due_versions.first().is_some_and(|version| frontier.is_version_complete(*version)) {
             self.due_versions.pop_first();

@@ -14,7 +14,7 @@ use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::{PendingProbes, ProbeRelay, WriterStatus};
 use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
 use livejoin_protocol::view::{
-    AvailabilityReport, Batch, BatchPart, EndCause, Fetch, HEARTBEAT_INTERVAL, LogContext, ResultChange, ViewEvent,
+    AvailabilityReport, BatchPart, EndCause, Fetch, HEARTBEAT_INTERVAL, LogContext, ResultChange, ViewBatch, ViewEvent,
     ViewId, ViewResponse,
 };
 use rustc_hash::FxHashMap;
@@ -495,7 +495,7 @@ impl Gateways {
             let BatchPart { index: part_count, events, .. } =
                 link.send_parts(environment, *id, previous, self.slice_bytes_max);
             let exceptions = published.exceptions.clone();
-            let batch = Batch {
+            let batch = ViewBatch {
                 previous,
                 part_count,
                 events,

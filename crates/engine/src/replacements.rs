@@ -23,7 +23,7 @@ use crate::backlog::VersionRange;
 use crate::bases::Bases;
 use crate::gateways::Gateways;
 use crate::input_manager::create_source;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 
 /// The memory that a kept record takes besides its changes.
 const RECORD_OVERHEAD_BYTES: usize = 160;
@@ -74,7 +74,7 @@ impl Replacements {
     }
 }
 
-impl Replica {
+impl EngineReplica {
     /// Starts, abandons and applies replacements. Returns whether an input was replaced, which creates work.
     ///
     /// This may reload an input, so the reader's events must be applied before the dataflow runs again.

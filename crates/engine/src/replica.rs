@@ -44,7 +44,7 @@ const SORTING_COUNT_MAX: usize = 2;
 const OVERDUE_DURATION: Duration = Duration::from_millis(250);
 const HISTORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(crate) struct Replica {
+pub(crate) struct EngineReplica {
     pub application: Arc<Application>,
     pub log_tag: u32,
     pub dataflow: Dataflow,
@@ -75,7 +75,7 @@ pub(crate) struct Replica {
     pub metrics: EngineMetrics,
 }
 
-impl Replica {
+impl EngineReplica {
     pub fn new(
         application: Arc<Application>,
         deploy_version: Version,

@@ -18,14 +18,14 @@ use rustc_hash::FxHashSet;
 use crate::gateways::{Gateways, Subscriber};
 use crate::recent_events::RecentEvent;
 use crate::releases::Releases;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 use crate::views::end_subscription;
 
 /// The unanswered promotions, by their version.
 #[derive(Default)]
 pub(crate) struct Promotions(BTreeMap<Version, Vec<(LinkId, Promotion)>>);
 
-impl Replica {
+impl EngineReplica {
     /// Answers the fetch of a standby, whose view `id` is at `version`.
     pub fn open_standby(&mut self, gateways: &mut Gateways, subscriber: Subscriber, id: ViewId, version: Version) {
         gateways.demote_view(subscriber);

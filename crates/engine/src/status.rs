@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::costs::select_highest_costs;
 use crate::delays::{DelayedInput, REPORTED_DELAY_MIN};
 use crate::engine::Engine;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 use crate::views::QueryState;
 
 const REPORTED_INPUT_COUNT_MAX: usize = 100;
@@ -39,7 +39,7 @@ impl Engine {
     }
 
     fn export_query_work(&mut self) {
-        let Some(Replica { views, dataflow, .. }) = &mut self.replica else { return };
+        let Some(EngineReplica { views, dataflow, .. }) = &mut self.replica else { return };
         for (fingerprint, state) in views.queries.iter_mut().filter(|(_, state)| is_reported(state)) {
             let row_count = dataflow.get_processed_row_count(*fingerprint) + state.encoded_row_count;
             let increase = row_count - std::mem::replace(&mut state.exported_row_count, row_count);
@@ -111,7 +111,7 @@ impl Engine {
     }
 
     /// Names the stream and shard that a delayed input waits on, and the queries that it delays.
-    fn describe_delay(&self, replica: &Replica, delayed: &DelayedInput, now: Instant) -> Value {
+    fn describe_delay(&self, replica: &EngineReplica, delayed: &DelayedInput, now: Instant) -> Value {
         let readers = replica.dataflow.list_readers(delayed.input).into_iter().map(|plan| plan.fingerprint);
         let fingerprints = readers.chain(delayed.waiting_fingerprints.iter().copied());
         let query_names: BTreeSet<_> = fingerprints.map(|it| &replica.views.queries[&it].query.name).collect();

@@ -13,7 +13,7 @@ use livejoin_gateway::{
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::change::{ChangeWriter, Value};
 use livejoin_protocol::view::{
-    Batch, Fetch, FetchKind, Handle, LogContext, ResultChange, ViewEvent, ViewId, ViewRequest, ViewResponse,
+    Fetch, FetchKind, Handle, LogContext, ResultChange, ViewBatch, ViewEvent, ViewId, ViewRequest, ViewResponse,
 };
 use livejoin_protocol::{Address, Message};
 use livejoin_sql::{Application, ApplicationSource};
@@ -88,7 +88,7 @@ impl Driver {
     fn send_batch(&mut self, events: Vec<ViewEvent>) -> Duration {
         let frontier = Frontier::after(self.version);
         let previous = self.frontier.replace(frontier);
-        self.send_response(ViewResponse::Batch(Batch {
+        self.send_response(ViewResponse::Batch(ViewBatch {
             part_count: 0,
             previous,
             events,

@@ -127,7 +127,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     /// Makes the engines of `zone` serve the views of which they are replicas, so that no change crosses zones.
     pub fn set_zone(&mut self, zone: String) {
-        self.services.engines.links.router.set_zone(zone);
+        self.services.engines.links.selector.set_zone(zone);
     }
 
     /// Makes `claim` name the tenant of each token that has it.
@@ -606,7 +606,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
         self.services.directory.set_engines(members);
-        self.services.engines.links.router.set_members(members, environment.get_time());
+        self.services.engines.links.selector.set_members(members, environment.get_time());
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {

@@ -16,7 +16,7 @@ use crate::{LogConfig, LogError, LogMetrics};
 /// Commits wait while a server misses more parts than this multiple of `LogConfig::missing_part_count_target`.
 const FULL_MISSING_LIST_FACTOR: usize = 8;
 
-pub struct Replica {
+pub struct LogReplica {
     pub config: LogConfig,
     pub metrics: LogMetrics,
     pub storage: Storage,
@@ -35,7 +35,7 @@ pub struct Replica {
     pub rejected_links: Vec<LinkId>,
 }
 
-impl Replica {
+impl LogReplica {
     pub fn get_log(&self) -> &RecordLog {
         self.consensus.get_log()
     }

@@ -18,7 +18,7 @@ use crate::consensus::{
     CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, RecordLog, Recovery, TICK_INTERVAL, Waiter,
     answer_report_request,
 };
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::service::{
     Admission, CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers,
 };
@@ -30,7 +30,7 @@ pub struct LogServer {
     disk: SharedDisk,
     /// Whether this learner waits for its disk jobs, after which it starts over. It handles no input meanwhile.
     is_rebuild_due: bool,
-    replica: Replica,
+    replica: LogReplica,
     /// Present until the restart rule is satisfied.
     recovery: Option<Recovery>,
     writers: Writers,
@@ -87,7 +87,7 @@ impl LogServer {
         Self {
             disk,
             is_rebuild_due: false,
-            replica: Replica {
+            replica: LogReplica {
                 config,
                 metrics,
                 storage,
@@ -377,7 +377,7 @@ impl LogServer {
 
     /// Returns `None` unless this server is a voter that has joined, and another voter answers it.
     fn plan_clean_stop(&self) -> Option<CleanStop> {
-        let Replica { config, storage, peers, .. } = &self.replica;
+        let LogReplica { config, storage, peers, .. } = &self.replica;
         let witness_index = (0..config.get_voter_count()).find(|index| peers.get_live_link(*index).is_some())?;
         (config.is_voter() && self.recovery.is_none())
             .then(|| CleanStop { process: storage.registry.processes[config.server_index], witness_index })
@@ -493,7 +493,7 @@ impl LogServer {
     }
 
     fn update_gauges(&self) {
-        let Replica { metrics, storage, consensus, .. } = &self.replica;
+        let LogReplica { metrics, storage, consensus, .. } = &self.replica;
         let state = self.replica.get_state();
         metrics.is_leader.set(consensus.is_leader().into());
         metrics.term.set(consensus.get_term() as i64);
@@ -589,7 +589,7 @@ impl Node for LogServer {
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
-        let Replica { config, metrics, storage, consensus, .. } = &self.replica;
+        let LogReplica { config, metrics, storage, consensus, .. } = &self.replica;
         let state = self.replica.get_state();
         serde_json::json!({
             "server_index": config.server_index,

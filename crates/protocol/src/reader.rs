@@ -62,7 +62,7 @@ pub enum ReaderRequest {
     /// Keeps the version of the record at `index` from expiring for `RETENTION_HOLD_DURATION`. Only the leader expires
     /// versions, so it is sent to every server. Not answered.
     HoldRetention { index: u64 },
-    /// Answered by `Batch::attestation`, unless a later probe is answered first. See [`crate::attestation`].
+    /// Answered by `FeedBatch::attestation`, unless a later probe is answered first. See [`crate::attestation`].
     Probe(u64),
 }
 
@@ -83,7 +83,7 @@ pub enum ReaderResponse {
     Followed {
         request_id: u64,
     },
-    Batch(Batch),
+    Batch(FeedBatch),
     FetchedParts {
         parts: Vec<Part>,
         unavailable: Vec<PartId>,
@@ -135,7 +135,7 @@ pub enum FeedStart {
 
 /// At most one message per link and round of applied records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Batch {
+pub struct FeedBatch {
     /// Present on a feed.
     pub records: Option<RecordRange>,
     pub parts: Vec<Part>,

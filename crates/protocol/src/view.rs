@@ -116,7 +116,7 @@ pub enum ViewResponse {
     Context(LogContext),
     /// The first events of a batch that is too large for one message. They are applied at once.
     BatchPart(BatchPart),
-    Batch(Batch),
+    Batch(ViewBatch),
     /// Sent before `Context`, and again after a change. It only guides routing: an engine accepts any fetch.
     Availability(AvailabilityReport),
     /// Follows results and chunks. Further ones may wait for its `Pong`.
@@ -177,7 +177,7 @@ pub struct BatchPart {
 
 /// Applied as a whole: `frontier` and `exceptions` hold for the views that are open after `events`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Batch {
+pub struct ViewBatch {
     /// The `frontier` of the link's previous batch, or `None` in the first.
     pub previous: Option<Frontier>,
     /// The number of `BatchPart` messages since the previous batch.

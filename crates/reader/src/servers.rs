@@ -6,7 +6,7 @@ use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind, LinkStatus, RE
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::WriterStatus;
-use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
+use livejoin_protocol::reader::{FeedBatch, HEARTBEAT_INTERVAL, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
 
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
@@ -118,11 +118,11 @@ impl Servers {
         self.servers.iter().position(|server| server.get_links().any(|candidate| candidate.get_id() == link))
     }
 
-    pub fn record_message(&mut self, index: usize, link: LinkId, batch: Option<&Batch>, now: Instant) {
+    pub fn record_message(&mut self, index: usize, link: LinkId, batch: Option<&FeedBatch>, now: Instant) {
         let server = &mut self.servers[index];
         if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.get_id() == link) {
             live_link.record_message(now);
-            if let Some(&Batch { applied_index, is_in_contact, is_leader, writer_status, .. }) = batch {
+            if let Some(&FeedBatch { applied_index, is_in_contact, is_leader, writer_status, .. }) = batch {
                 server.report =
                     Some(Report { applied_index, is_in_contact, is_leader, writer_status, received_at: now });
             }

@@ -189,7 +189,7 @@ impl Script {
                 .unwrap_or(0),
         };
         self.reader.handle_response(&mut self.network, link, ReaderResponse::Identity(identity));
-        let batch = Batch {
+        let batch = FeedBatch {
             records,
             parts,
             applied_index: self.head.index,
@@ -675,7 +675,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
             };
             reader.handle_response(network, link, ReaderResponse::Identity(identity));
             let is_leader = link == FEED;
-            let batch = Batch {
+            let batch = FeedBatch {
                 records: None,
                 parts: Vec::new(),
                 applied_index: 0,

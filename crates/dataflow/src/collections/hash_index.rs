@@ -5,7 +5,7 @@
 
 use std::iter;
 
-use super::lists::Links;
+use super::lists::ListLinks;
 use super::{NO_SLOT, Slot, prefetch_element, prefetch_front, round_capacity};
 
 #[derive(Clone, Copy)]
@@ -126,7 +126,7 @@ impl HashIndex {
 #[derive(Clone, Default)]
 pub(crate) struct MultiIndex {
     heads: HashIndex,
-    links: Links,
+    links: ListLinks,
 }
 
 impl MultiIndex {
@@ -149,7 +149,7 @@ impl MultiIndex {
     }
 
     #[inline]
-    pub fn get_links(&self) -> &Links {
+    pub fn get_links(&self) -> &ListLinks {
         &self.links
     }
 

@@ -5,16 +5,16 @@ use std::iter;
 use super::{NO_SLOT, Slot, grow_to, prefetch_element};
 
 #[derive(Clone, Copy)]
-struct Link {
+struct ListLink {
     previous: Slot,
     next: Slot,
 }
 
 /// The links of disjoint lists whose heads are stored elsewhere.
 #[derive(Clone, Default)]
-pub(crate) struct Links(Vec<Link>);
+pub(crate) struct ListLinks(Vec<ListLink>);
 
-impl Links {
+impl ListLinks {
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
         prefetch_element(&self.0, slot);
@@ -36,7 +36,7 @@ impl Links {
 
     #[inline]
     pub fn push_front(&mut self, head: &mut Slot, slot: Slot) {
-        let link = Link { previous: NO_SLOT, next: *head };
+        let link = ListLink { previous: NO_SLOT, next: *head };
         grow_to(&mut self.0, slot as usize + 1, || link);
         self.0[slot as usize] = link;
         if *head != NO_SLOT {
@@ -48,7 +48,7 @@ impl Links {
     /// Unlinks `slot`. Returns the new head of its list if `slot` was the head.
     #[inline]
     pub fn unlink(&mut self, slot: Slot) -> Option<Slot> {
-        let Link { previous, next } = self.0[slot as usize];
+        let ListLink { previous, next } = self.0[slot as usize];
         if next != NO_SLOT {
             self.0[next as usize].previous = previous;
         }
@@ -68,7 +68,7 @@ impl Links {
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<Link>()
+        self.0.capacity() * size_of::<ListLink>()
     }
 }
 
@@ -76,7 +76,7 @@ impl Links {
 #[derive(Clone, Default)]
 pub(crate) struct Lists {
     heads: Vec<Slot>,
-    links: Links,
+    links: ListLinks,
 }
 
 impl Lists {
@@ -104,7 +104,7 @@ impl Lists {
     }
 
     #[inline]
-    pub fn get_links(&self) -> &Links {
+    pub fn get_links(&self) -> &ListLinks {
         &self.links
     }
 

@@ -12,7 +12,7 @@ use std::collections::btree_map::Entry;
 pub(crate) use hash_index::{HashIndex, MultiIndex};
 pub(crate) use interval_index::{Interval, IntervalIndex};
 pub(crate) use key_table::{KeyTable, TableValue};
-pub(crate) use lists::{Links, Lists};
+pub(crate) use lists::{ListLinks, Lists};
 pub(crate) use livejoin_data::{prefetch_address, prefetch_value};
 pub(crate) use sequence::Sequence;
 

@@ -1,6 +1,6 @@
 //! Tuples of one width by binding and row id, in flat arrays.
 
-use crate::collections::{HashIndex, Links, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_element};
+use crate::collections::{HashIndex, ListLinks, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_element};
 use crate::stored_row::StoredRow;
 use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, prefetch_tuple, take_tuple};
 
@@ -120,7 +120,7 @@ impl RowTable {
 
     /// Returns the links between the rows of each binding.
     #[inline]
-    pub fn get_links(&self) -> Option<&Links> {
+    pub fn get_links(&self) -> Option<&ListLinks> {
         self.directory.as_ref().map(|directory| directory.slots_by_binding.get_links())
     }
 

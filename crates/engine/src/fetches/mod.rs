@@ -40,7 +40,7 @@ use crate::gateways::{Gateways, Subscriber};
 use crate::memory::MEMORY_WAIT_TIMEOUT;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastContext;
-use crate::replica::{Replica, STEP_ROW_COUNT};
+use crate::replica::{EngineReplica, STEP_ROW_COUNT};
 
 /// The fetches that one poll takes from each queue, besides those in progress.
 const ATTEMPT_COUNT_MAX: usize = 32;
@@ -62,7 +62,7 @@ pub(crate) struct Fetches {
 pub(crate) struct FetchContext<'a> {
     pub environment: &'a mut dyn Environment,
     pub reader: &'a mut LogReader,
-    pub replica: &'a mut Replica,
+    pub replica: &'a mut EngineReplica,
     pub gateways: &'a mut Gateways,
     pub metrics: &'a EngineMetrics,
     pub memory_pool: &'a MemoryPool,
@@ -153,7 +153,7 @@ impl Fetches {
     /// Queues the fetches whose past result is complete. Returns whether an evaluation may have started.
     fn poll_past_results(&mut self, context: &mut FetchContext<'_>) -> bool {
         let now = context.environment.get_time();
-        let Replica { past_results, application, dataflow, bases, metrics, .. } = context.replica;
+        let EngineReplica { past_results, application, dataflow, bases, metrics, .. } = context.replica;
         let has_work = past_results.has_work();
         let store = bases.as_mut().map(Bases::get_store_mut);
         let context = &mut PastContext { application, dataflow, reader: context.reader, store, metrics };

@@ -14,7 +14,7 @@ use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 use super::state::PendingFetch;
 use crate::past_results::{PastResult, PastTables};
 use crate::recent_events::RecentEvent;
-use crate::replica::Replica;
+use crate::replica::EngineReplica;
 
 /// Recent deltas answer a resume if they have at most one part in this many of a slice. Like deltas, they wait for no turn.
 const MERGED_BYTES_DIVISOR: usize = 16;
@@ -76,19 +76,19 @@ pub(super) struct Resume {
 pub(super) struct MissingResult;
 
 impl Resume {
-    fn get_current_handle(&self, replica: &mut Replica) -> Handle {
+    fn get_current_handle(&self, replica: &mut EngineReplica) -> Handle {
         let checksum = replica.dataflow.get_checksum(self.view);
         replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum)
     }
 
     /// Returns whether the client has the current result, from a version that has survived. That needs no past result.
-    pub fn is_unchanged(&self, replica: &mut Replica) -> bool {
+    pub fn is_unchanged(&self, replica: &mut EngineReplica) -> bool {
         self.resume_version == Version::new(self.version.timeline, self.position)
             && self.handle == self.get_current_handle(replica)
     }
 
     /// Returns the view's merged deltas since the resume point, if it has survived and they are small and still buffered.
-    pub fn merge_recent_deltas(&self, replica: &Replica) -> Option<ResultChange> {
+    pub fn merge_recent_deltas(&self, replica: &EngineReplica) -> Option<ResultChange> {
         if self.resume_version != Version::new(self.version.timeline, self.position) {
             return None;
         }
@@ -115,7 +115,7 @@ impl Resume {
     /// is exact from any result with the handle's checksum, and that is often the one at which the copy became complete.
     pub fn compute_answer(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut EngineReplica,
         fetch: &mut PendingFetch,
     ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
         let copy_position = replica.application.get_schema().complete_position;
@@ -155,7 +155,7 @@ impl Resume {
     }
 
     /// Returns whether the result has changed since a surviving version at which its query read a table that is now replaced.
-    fn needs_replaced_tables(&self, replica: &mut Replica) -> bool {
+    fn needs_replaced_tables(&self, replica: &mut EngineReplica) -> bool {
         let current_handle = self.get_current_handle(replica);
         self.position == self.resume_version.position
             && self.handle.query_tag == current_handle.query_tag
@@ -167,13 +167,13 @@ impl Resume {
                 .is_some()
     }
 
-    fn compute_difference(&self, replica: &Replica, past_rows: &Delta) -> (FetchKind, Option<Delta>) {
+    fn compute_difference(&self, replica: &EngineReplica, past_rows: &Delta) -> (FetchKind, Option<Delta>) {
         (FetchKind::Resumed, Some(Delta::between(past_rows, &replica.dataflow.get_result(self.view))))
     }
 
     fn compare_past_result(
         &self,
-        replica: &mut Replica,
+        replica: &mut EngineReplica,
         fetch: &mut PendingFetch,
     ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
         let current_handle = self.get_current_handle(replica);
@@ -235,7 +235,7 @@ impl Resume {
     }
 
     /// Returns whether the view reads a routing that was completed after `position`.
-    fn has_later_routing(&self, replica: &Replica) -> bool {
+    fn has_later_routing(&self, replica: &EngineReplica) -> bool {
         let schema = replica.application.get_schema();
         let inputs = replica.views.queries[&self.plan.fingerprint].query.get_inputs(self.plan.partition);
         let mut routings = inputs.into_iter().filter_map(|input| schema.get_routing(input.get_table()));

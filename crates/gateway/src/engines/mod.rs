@@ -19,7 +19,7 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::view::{Batch, BatchPart, EndCause, FetchKind, Handle, LogContext, ResultChange, ViewEvent};
+use livejoin_protocol::view::{BatchPart, EndCause, FetchKind, Handle, LogContext, ResultChange, ViewBatch, ViewEvent};
 use serde_json::json;
 
 use self::cursors::{CursorContext, CursorTable, Failure, ViewReaders, is_result_discarded};
@@ -86,7 +86,7 @@ impl Engines {
         self.links.record_version(context.log_tag, context.version);
     }
 
-    pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, mut batch: Batch) {
+    pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, mut batch: ViewBatch) {
         let events = std::mem::take(&mut batch.events);
         let last_part = BatchPart { previous: batch.previous, index: batch.part_count, events };
         if let Some(key) = self.apply_part(environment, link_id, last_part, Some(batch.frontier)) {
@@ -238,7 +238,7 @@ impl Engines {
         self.metrics.subscriptions.set(self.cursors.get_count() as i64);
         self.metrics.views.set(self.views.get_count() as i64);
         let current_links =
-            self.links.iter_links().filter(|link| self.links.router.get_health(link.get_address()) < Health::Lagging);
+            self.links.iter_links().filter(|link| self.links.selector.get_health(link.get_address()) < Health::Lagging);
         self.metrics.standby_views.set(current_links.map(|link| link.standbys.protected_view_count as i64).sum());
         self.metrics.engine_links.set(self.links.iter_links().len() as i64);
         self.metrics

@@ -1,4 +1,4 @@
-//! Keeps each view's opening and standby on the engines that `Router` chooses.
+//! Keeps each view's opening and standby on the engines that `EngineSelector` chooses.
 //!
 //! One rule serves failures, drains, scaling and recoveries. A view that is not on its route gets a standby there, and
 //! moves by a promotion once that standby is current. Its previous opening then is a standby, and a standby is closed only
@@ -68,7 +68,7 @@ impl Moves {
     }
 
     pub fn route_views(&mut self, environment: &mut dyn Environment, engines: &mut Engines) {
-        if engines.links.router.take_change_flag() {
+        if engines.links.selector.take_change_flag() {
             self.due_views.clear();
             engines.views.list_keys().into_iter().for_each(|key| self.review_view(environment, engines, key));
         }
@@ -77,12 +77,12 @@ impl Moves {
         }
         // The next change of the routes requests a route again for a view that gets none here.
         while let Some(key) = engines.views.pop_unrouted_view() {
-            if let Some(address) = engines.links.router.get_route(engines.views[key].get_spec()).cloned() {
+            if let Some(address) = engines.links.selector.get_route(engines.views[key].get_spec()).cloned() {
                 let link = engines.links.get_or_open_link(environment, &address);
                 engines.views.open_view(&mut engines.links, key, link);
             }
         }
-        let window = (WINDOW_TOTAL / engines.links.router.get_members().len().max(1)).max(WINDOW_MIN);
+        let window = (WINDOW_TOTAL / engines.links.selector.get_members().len().max(1)).max(WINDOW_MIN);
         engines.views.send_standby_fetches(environment, &mut engines.links, engines.log.context_version, window);
     }
 
@@ -106,16 +106,16 @@ impl Moves {
         route: &Address,
     ) {
         let now = environment.get_time();
-        let router = &engines.links.router;
+        let selector = &engines.links.selector;
         let spec = engines.views[key].get_spec();
-        let route_health = router.get_health(route);
+        let route_health = selector.get_health(route);
         let is_stalled = engines.links.get_engine_health(source) >= Health::Stalled;
         if route_health >= if is_stalled { Health::Stalled } else { Health::Lagging } {
             return;
         }
         let has_source_failed = is_stalled
-            || (router.get_availability(engines.links[source].get_address(), spec) == Availability::Unavailable
-                && router.get_availability(route, spec) == Availability::Current);
+            || (selector.get_availability(engines.links[source].get_address(), spec) == Availability::Unavailable
+                && selector.get_availability(route, spec) == Availability::Current);
         let target = engines.links.get_or_open_link(environment, route);
         let view = &engines.views[key];
         let has_moved = if has_source_failed {
@@ -162,11 +162,11 @@ impl Moves {
     ) {
         views.close_standby(links, key, source);
         let view = &views[key];
-        let Some(address) = links.router.get_standby_route(view.get_spec()).cloned() else {
+        let Some(address) = links.selector.get_standby_route(view.get_spec()).cloned() else {
             return views.close_other_standbys(links, key, None);
         };
         // Both conditions end with a change of the routes. The second holds only while the view has no route.
-        if links.router.get_health(&address) >= Health::Lagging || address == *links[source].get_address() {
+        if links.selector.get_health(&address) >= Health::Lagging || address == *links[source].get_address() {
             return;
         }
         let target = links.get_or_open_link(environment, &address);
@@ -178,8 +178,8 @@ impl Moves {
                 self.request_retry(key);
             }
             // An engine defers the loads of a failed one, which usually returns. A drain waits for them, so its fetches start them.
-            None if links.router.get_availability(&address, view.get_spec()) == Availability::Current
-                || view.get_standbys().iter().any(|it| links.router.is_draining(links[it.link].get_address())) =>
+            None if links.selector.get_availability(&address, view.get_spec()) == Availability::Current
+                || view.get_standbys().iter().any(|it| links.selector.is_draining(links[it.link].get_address())) =>
             {
                 views.request_standby(links, key, target);
             }
@@ -210,7 +210,7 @@ fn find_standby_link(Engines { links, views, .. }: &Engines, key: ViewKey) -> Op
     let can_serve = |&link: &LinkKey| {
         Some(link) != view.get_link()
             && links.get_engine_health(link) < Health::Stalled
-            && links.router.get_availability(links[link].get_address(), view.get_spec()) < Availability::Unavailable
+            && links.selector.get_availability(links[link].get_address(), view.get_spec()) < Availability::Unavailable
     };
     let standbys = view.get_standbys().iter().filter(|standby| standby.state != StandbyState::Requested);
     standbys.map(|standby| standby.link).filter(can_serve).min_by_key(|&link| links.get_engine_health(link))
@@ -234,7 +234,7 @@ fn is_link_usable(engines: &Engines, key: ViewKey, target: LinkKey, now: Instant
     let is_transferring = (opening.get_head().is_none() && source.progress.is_transferring(now))
         || source.views.find_withheld_view(opening.get_id()).is_some();
     let is_optional = links.get_engine_health(opening.get_link()) < Health::Lagging
-        && !links.router.is_draining(source.get_address());
+        && !links.selector.is_draining(source.get_address());
     let would_repeat_transfer = is_transferring || (is_optional && is_link_slow(engines, target, now));
     links[target].frontier.has_batch() && !(views[key].has_left_congested_link() && would_repeat_transfer)
 }
@@ -247,7 +247,7 @@ pub(super) fn move_slow_transfers(environment: &mut dyn Environment, engines: &m
     let now = environment.get_time();
     for (source, SlowTransfer { view: key, started_at }) in engines.links.detect_slow_transfers(now) {
         let alternative =
-            engines.links.router.find_alternative(engines.views[key].get_spec(), engines.links[source].get_address());
+            engines.links.selector.find_alternative(engines.views[key].get_spec(), engines.links[source].get_address());
         let Some(address) = alternative.cloned() else { continue };
         let target = engines.links.get_or_open_link(environment, &address);
         if !engines.links[target].frontier.has_batch() || is_link_slow(engines, target, started_at) {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::CursorId;
 use super::cursors::CursorTable;
-use super::links::Link;
+use super::links::EngineLink;
 use super::views::ViewTable;
 
 /// Bounds the prefetched data, which must stay in the cache until it is read.
@@ -17,7 +17,7 @@ const EVENT_COUNT_MAX: usize = 64;
 const CURSORS_PER_VIEW_MAX: usize = 8;
 
 /// Prefetches what applying the first deltas among `events` reads.
-pub(super) fn prefetch_deltas(cursors: &CursorTable, views: &ViewTable, link: &Link, events: &[ViewEvent]) {
+pub(super) fn prefetch_deltas(cursors: &CursorTable, views: &ViewTable, link: &EngineLink, events: &[ViewEvent]) {
     let find_key = |event: &ViewEvent| match event {
         ViewEvent::Delta { view, .. } => link.views.find_key(*view),
         _ => None,

@@ -7,7 +7,7 @@ use livejoin_protocol::client::{ClientMessage, StaleCause};
 use livejoin_protocol::view::EndCause;
 use serde_json::json;
 
-use crate::harness::{Cluster, QUERIES, Table, Upstream, sign_token};
+use crate::harness::{Cluster, QUERIES, Table, UpstreamScenario, sign_token};
 
 fn start_with_member() -> Cluster {
     let mut cluster = Cluster::start();
@@ -134,7 +134,7 @@ fn grant_no_new_access_while_replication_is_stopped() {
     let mut cluster = start_with_member();
     cluster.commit_rows(Table::Members, 1, &[(1, [0, 0])]);
     let [connected, resuming] = [(); 2].map(|()| cluster.add_client(&[("private_items", 0)]));
-    cluster.upstream = Upstream::State(UpstreamState::Disconnected);
+    cluster.upstream = UpstreamScenario::State(UpstreamState::Disconnected);
     cluster.run_for_ms(25_000);
     assert!(cluster.run_query("private_items", 0).is_ok());
     cluster.run_for_ms(6000);
@@ -152,7 +152,7 @@ fn grant_no_new_access_while_replication_is_stopped() {
     cluster.assert_current(connected);
 
     cluster.commit_rows(Table::Members, 0, &[]);
-    cluster.upstream = Upstream::Reached;
+    cluster.upstream = UpstreamScenario::Reached;
     cluster.run_for_ms(1500);
     assert_eq!([resuming, revoked].map(|client| cluster.clients[client].version), [None; 2]);
     [connected, resuming, revoked].into_iter().for_each(|client| assert_forbidden(&cluster, client, 1));
@@ -179,7 +179,7 @@ fn grant_no_access_to_new_claims_while_replication_is_stopped() {
         .deploy_queries(&queries.replace("members WHERE list_id = :list_id", "members WHERE list_id = :jwt_list_id"));
     cluster.run_for_ms(5);
     let client = cluster.add_client(&[("my_items", 0)]);
-    cluster.upstream = Upstream::State(UpstreamState::Disconnected);
+    cluster.upstream = UpstreamScenario::State(UpstreamState::Disconnected);
     cluster.run_for_ms(31_000);
     for (list_id, expected_errors) in [(0, vec![]), (1, vec![(None, "unavailable".to_owned())])] {
         let token = sign_token(json!({"exp": 100, "list_id": list_id}));

@@ -8,7 +8,7 @@ use livejoin_cluster::{MemberState, Node};
 use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::client::ClientMessage;
-use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
+use livejoin_protocol::view::{EndCause, ResetReason, ViewBatch, ViewEvent};
 
 use crate::harness::{Cluster, Log, QUERIES, Table};
 
@@ -418,7 +418,7 @@ fn send_nothing_between_two_deploys_that_arrive_in_one_context() {
 
 #[test]
 fn fetch_again_after_a_gap_or_a_duplicate() {
-    let editors: [fn(&mut Batch); 3] = [
+    let editors: [fn(&mut ViewBatch); 3] = [
         |batch| drop(batch.events.remove(0)),
         |batch| batch.events.insert(0, batch.events[0].clone()),
         |batch| batch.previous = None,

@@ -7,7 +7,7 @@ use livejoin_protocol::client::{ClientMessage, QueryRequest};
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
 
-use crate::harness::{Cluster, QUERIES, Table, Upstream, sign_token};
+use crate::harness::{Cluster, QUERIES, Table, UpstreamScenario, sign_token};
 
 #[track_caller]
 fn assert_closed(cluster: &Cluster, client: usize, expected_code: &str) {
@@ -292,7 +292,7 @@ fn send_no_fetch_for_a_token_above_the_log_while_no_writer_is_active() {
     let client = cluster.add_client(&[("items", 0)]);
     cluster.disconnect_client(client);
     cluster.clients[client].subscriptions.get_mut(&1).unwrap().resume.as_mut().unwrap().version.position += 10;
-    cluster.upstream = Upstream::NoWriter;
+    cluster.upstream = UpstreamScenario::NoWriter;
     cluster.connect_client(client);
     cluster.run_for_ms(4000);
     assert!(cluster.network.links.values().all(|link| link.fetches.is_empty()));

@@ -9,7 +9,7 @@ use livejoin_protocol::client::{ClientMessage, StaleCause};
 use livejoin_protocol::view::{EndCause, ViewEvent};
 use serde_json::json;
 
-use crate::harness::{Cluster, Table, Upstream};
+use crate::harness::{Cluster, Table, UpstreamScenario};
 
 pub fn commit_for_ms(cluster: &mut Cluster, list_id: i64, duration_ms: u64) {
     for _ in 0..duration_ms / 100 {
@@ -34,11 +34,11 @@ fn report_no_staleness_on_a_quiet_or_busy_database() {
 #[test]
 fn report_each_stall_of_the_writer_once_with_its_cause() {
     for (upstream, cause) in [
-        (Upstream::NoWriter, StaleCause::NoWriter),
-        (Upstream::State(UpstreamState::Disconnected), StaleCause::UpstreamDisconnected),
-        (Upstream::State(UpstreamState::Loading), StaleCause::UpstreamLoading),
-        (Upstream::BehindByMs(3000), StaleCause::UpstreamBehind),
-        (Upstream::Uncommitted, StaleCause::Log),
+        (UpstreamScenario::NoWriter, StaleCause::NoWriter),
+        (UpstreamScenario::State(UpstreamState::Disconnected), StaleCause::UpstreamDisconnected),
+        (UpstreamScenario::State(UpstreamState::Loading), StaleCause::UpstreamLoading),
+        (UpstreamScenario::BehindByMs(3000), StaleCause::UpstreamBehind),
+        (UpstreamScenario::Uncommitted, StaleCause::Log),
     ] {
         let mut cluster = Cluster::start();
         let client = cluster.add_client(&[("items", 0)]);
@@ -54,7 +54,7 @@ fn report_each_stall_of_the_writer_once_with_its_cause() {
         let late_client = cluster.add_client(&[("items", 0)]);
         assert!(cluster.take_transcript(late_client).starts_with(r#"{"type":"stale""#));
         cluster.run_for_ms(5000);
-        cluster.upstream = Upstream::Reached;
+        cluster.upstream = UpstreamScenario::Reached;
         cluster.run_for_ms(500);
         assert_eq!(cluster.clients[client].staleness_changes, [Some(cause), None]);
         assert_eq!(cluster.run_query("items", 0).unwrap().get("stale"), None);
@@ -216,7 +216,7 @@ fn report_staleness_before_the_first_update_after_a_pause() {
         cluster.take_transcript(client);
         cluster.commit_change(0);
         cluster.network.elapsed += Duration::from_secs(4);
-        cluster.upstream = Upstream::BehindByMs(4000);
+        cluster.upstream = UpstreamScenario::BehindByMs(4000);
         cluster.run_for_ms(500);
         let transcript = cluster.take_transcript(client);
         let [stale_index, update_index] =
@@ -231,10 +231,10 @@ fn count_a_suspension_of_the_machine_as_lag() {
     cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
     let client = cluster.add_client(&[("items", 0)]);
     assert!(cluster.run_query("private_items", 0).is_ok());
-    cluster.upstream = Upstream::NoWriter;
+    cluster.upstream = UpstreamScenario::NoWriter;
     cluster.network.suspended_duration = Duration::from_secs(45);
     assert_eq!(cluster.run_query("private_items", 0).unwrap_err().code, "unavailable");
-    cluster.upstream = Upstream::Reached;
+    cluster.upstream = UpstreamScenario::Reached;
     cluster.run_for_ms(300);
     assert!(matches!(cluster.clients[client].staleness_changes[..], [Some(_), .., None]));
     assert!(cluster.run_query("private_items", 0).is_ok());

@@ -135,12 +135,12 @@ pub async fn emit_marker(client: &Client) -> anyhow::Result<u64> {
 /// Stores the rows of `body`, which is a request for the simulated primary's `/v1/load`.
 pub async fn copy_batch(client: &Client, body: &[u8]) -> anyhow::Result<()> {
     #[derive(Deserialize)]
-    struct Batch {
+    struct LoadRequest {
         table: String,
         columns: Vec<String>,
         rows: Vec<Vec<Value>>,
     }
-    let Batch { table, columns, rows } = serde_json::from_slice(body)?;
+    let LoadRequest { table, columns, rows } = serde_json::from_slice(body)?;
     let mut csv = String::with_capacity(body.len());
     for row in rows {
         for (index, value) in row.iter().enumerate() {

@@ -40,7 +40,7 @@ use super::accepted_loss::{
 };
 use super::snapshot::{decode_snapshot, encode_snapshot, is_head_lost};
 use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{Event, Sequence, Storage};
 use crate::{LogConfig, LogError};
 
@@ -85,7 +85,7 @@ pub struct Recovery {
     conflict: Option<String>,
 }
 
-pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> ReplicationMessage {
+pub fn answer_report_request(replica: &LogReplica, after: Option<EntryId>) -> ReplicationMessage {
     let log = replica.get_log();
     let catch_up = after.map(|after| {
         if after.index < log.get_base_id().index {
@@ -119,7 +119,7 @@ fn list_non_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
 }
 
 /// Starts the rebuild of a directory that has lost its checkpoint. Returns whether the directory is writable.
-fn prepare_directory(replica: &mut Replica) -> bool {
+fn prepare_directory(replica: &mut LogReplica) -> bool {
     replica.storage.start_rebuild();
     replica.storage.quarantine.is_directory_writable()
 }
@@ -135,7 +135,7 @@ impl Recovery {
     }
 
     /// Called at each tick.
-    pub fn request_reports(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn request_reports(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         self.blocked_tick_count = if self.may_lose_commits(replica) { self.blocked_tick_count + 1 } else { 0 };
         let (log_id, registry) = (replica.get_log_id(), replica.get_announced_registry());
         for server_index in self.list_awaited_voters(&replica.config).filter(|_| registry.is_some()) {
@@ -151,7 +151,7 @@ impl Recovery {
 
     pub fn handle_report(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         server_index: usize,
         mut report: ServerReport,
         catch_up: Option<CatchUp>,
@@ -184,7 +184,13 @@ impl Recovery {
         self.reports.insert(server_index, report);
     }
 
-    fn apply_catch_up(&mut self, replica: &mut Replica, server_index: usize, report: &ServerReport, catch_up: CatchUp) {
+    fn apply_catch_up(
+        &mut self,
+        replica: &mut LogReplica,
+        server_index: usize,
+        report: &ServerReport,
+        catch_up: CatchUp,
+    ) {
         let (log, is_voter) = (replica.get_log(), replica.config.is_voter());
         let applied_id = log.get_applied_id();
         let lost_timelines = log.get_state().head.version.timeline..report.timeline;
@@ -230,7 +236,7 @@ impl Recovery {
     }
 
     /// Returns whether this learner has lost records, and no surviving part that the voters lack.
-    pub fn is_rebuild_due(&self, replica: &Replica) -> bool {
+    pub fn is_rebuild_due(&self, replica: &LogReplica) -> bool {
         let config = &replica.config;
         self.required_record_index.is_some_and(|head_index| {
             let is_complete_voter = |index: usize| {
@@ -241,7 +247,7 @@ impl Recovery {
     }
 
     /// Returns whether the server may now join Raft.
-    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<bool, LogError> {
         if !self.check_log_ids(replica)? {
             return Ok(false);
         }
@@ -281,26 +287,26 @@ impl Recovery {
         Ok(!is_delayed && self.sequence <= replica.storage.journal.durable_sequence)
     }
 
-    fn has_voter_with_log(&self, replica: &Replica) -> bool {
+    fn has_voter_with_log(&self, replica: &LogReplica) -> bool {
         let last_entries = self.reports.values().map(|report| report.last_entry);
         replica.is_log_lost() || last_entries.chain([replica.get_log().get_last_id()]).any(|id| id.index > 0)
     }
 
-    fn is_awaiting_non_voters(&self, replica: &Replica) -> bool {
+    fn is_awaiting_non_voters(&self, replica: &LogReplica) -> bool {
         self.tick_count < NON_VOTER_TICK_COUNT
             && !self.has_voter_with_log(replica)
             && list_non_voters(&replica.config).any(|index| !self.non_voter_has_log.contains_key(&index))
     }
 
     /// Returns whether this voter has lost its copy of an existing log, and so has the rest of some quorum.
-    fn may_lose_commits(&self, replica: &Replica) -> bool {
+    fn may_lose_commits(&self, replica: &LogReplica) -> bool {
         let has_log = self.has_voter_with_log(replica) || self.non_voter_has_log.values().any(|has_log| *has_log);
         let is_peer_empty = !self.empty_voters.is_empty() || !replica.config.has_peers();
         replica.consensus.get_term() == 0 && is_peer_empty && has_log
     }
 
     /// Returns whether the voter may continue.
-    fn check_data_loss(&mut self, replica: &Replica) -> bool {
+    fn check_data_loss(&mut self, replica: &LogReplica) -> bool {
         if replica.config.accepts_data_loss || !self.may_lose_commits(replica) {
             return true;
         }
@@ -315,7 +321,7 @@ impl Recovery {
     }
 
     /// Returns whether the voter may continue. Voters that start without their volumes look like those of a new cluster.
-    fn check_log_creation(&mut self, replica: &Replica) -> bool {
+    fn check_log_creation(&mut self, replica: &LogReplica) -> bool {
         let may_continue = replica.config.may_create_log || self.has_voter_with_log(replica);
         if !may_continue {
             self.report_conflict(
@@ -328,7 +334,7 @@ impl Recovery {
     }
 
     /// Performs step 2, again if another process has superseded this one. Returns whether it is complete.
-    fn register_process(&mut self, environment: &dyn Environment, replica: &mut Replica) -> bool {
+    fn register_process(&mut self, environment: &dyn Environment, replica: &mut LogReplica) -> bool {
         let (server_index, incarnation) = (replica.config.server_index, replica.peers.own_incarnation);
         self.reports
             .values()
@@ -371,7 +377,7 @@ impl Recovery {
     }
 
     /// Returns whether all known log ids agree. Fails if the other voters agree on one that is not this server's.
-    fn check_log_ids(&mut self, replica: &Replica) -> Result<bool, LogError> {
+    fn check_log_ids(&mut self, replica: &LogReplica) -> Result<bool, LogError> {
         let own_id = replica.get_log_id();
         let peer_ids: Vec<_> = self.reports.values().filter_map(|report| report.log_id).collect();
         let Some(&first_id) = peer_ids.first() else { return Ok(true) };
@@ -389,7 +395,7 @@ impl Recovery {
     fn request_entries(
         &mut self,
         environment: &mut dyn Environment,
-        replica: &Replica,
+        replica: &LogReplica,
         server_index: usize,
         after: EntryId,
     ) {

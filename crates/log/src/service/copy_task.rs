@@ -12,7 +12,7 @@ use livejoin_protocol::Message;
 use livejoin_protocol::replication::{CopyOutcome, Gap, ReplicationMessage};
 
 use super::read_tasks::{JobOutput, MESSAGE_BYTES_TARGET, ReadJob, Step};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{Block, DataFileBuilder, StoredPart, split_parts};
 
 /// A peer that does not continue within this time after an image has left the link's queue has given up the copy.
@@ -44,7 +44,7 @@ impl CopyItem {
     }
 }
 
-fn get_image_bytes(replica: &Replica) -> u64 {
+fn get_image_bytes(replica: &LogReplica) -> u64 {
     2 * replica.config.get_job_bytes()
 }
 
@@ -69,7 +69,7 @@ impl CopyTask {
         ReplicationMessage::CopyEnded { request_id: self.request_id, outcome }.into()
     }
 
-    pub fn plan_step(&mut self, replica: &Replica, now: Instant) -> (Step, bool) {
+    pub fn plan_step(&mut self, replica: &LogReplica, now: Instant) -> (Step, bool) {
         let request_id = self.request_id;
         match self.paused_at {
             Some(time) if now < time + CONTINUATION_TIMEOUT => return (Step::Wait, false),
@@ -107,8 +107,8 @@ impl CopyTask {
     }
 
     /// Captures whole streams, until they fill one image.
-    fn capture_streams(&self, replica: &Replica) -> (VecDeque<CopyItem>, CopyOutcome) {
-        let (gap, Replica { config, storage, .. }) = (self.gap, replica);
+    fn capture_streams(&self, replica: &LogReplica) -> (VecDeque<CopyItem>, CopyOutcome) {
+        let (gap, LogReplica { config, storage, .. }) = (self.gap, replica);
         if replica.get_state().head.index < gap.through_index || !storage.parts.can_fill_gap(gap, config) {
             return (VecDeque::new(), CopyOutcome::Unavailable);
         }

@@ -11,7 +11,9 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::StreamId;
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{PendingProbes, ProbeRelay};
-use livejoin_protocol::reader::{Batch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange};
+use livejoin_protocol::reader::{
+    FeedBatch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange,
+};
 use livejoin_protocol::record::{LogId, Part, PartEntry, PartId, Record, RecordBody, RecordPoint};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -19,7 +21,7 @@ use slab::Slab;
 use super::progress_pacer::ProgressPacer;
 use super::subscriptions::{ReaderKey, ReaderStreams, SubscriptionIndex};
 use crate::consensus::{TICK_INTERVAL, Waiter};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 
 /// Parts are skipped while a link's queue and batch together exceed this.
 const PUSH_QUEUE_BYTES_MAX: usize = 16 << 20;
@@ -151,7 +153,7 @@ impl Feeds {
         }
     }
 
-    pub fn open_feed(&mut self, replica: &mut Replica, key: ReaderKey, resume: Option<(LogId, RecordPoint)>) {
+    pub fn open_feed(&mut self, replica: &mut LogReplica, key: ReaderKey, resume: Option<(LogId, RecordPoint)>) {
         let reader = &mut self.readers[key];
         reader.feed = Feed::Opening { resume, is_confirmed: false, follow_request_ids: Vec::new() };
         reader.is_pacing_announced = false;
@@ -170,7 +172,7 @@ impl Feeds {
     }
 
     /// Sends the progress that waits for the pacer. It must precede a change of the filter, which it does not satisfy.
-    pub fn flush_progress(&mut self, environment: &mut dyn Environment, replica: &mut Replica, key: ReaderKey) {
+    pub fn flush_progress(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica, key: ReaderKey) {
         let reader = &mut self.readers[key];
         if reader.has_unsent_progress(replica.get_state().head) {
             reader.send_batch(environment, replica, &mut 0);
@@ -183,7 +185,7 @@ impl Feeds {
         self.is_dirty = true;
     }
 
-    pub fn add_probe(&mut self, replica: &mut Replica, key: ReaderKey, probe: u64) {
+    pub fn add_probe(&mut self, replica: &mut LogReplica, key: ReaderKey, probe: u64) {
         replica.probes.add_probe(&mut self.readers[key].probes, probe);
     }
 
@@ -227,7 +229,7 @@ impl Feeds {
     }
 
     /// Adds a record that has just been applied to the batches of this round.
-    pub fn add_record(&mut self, environment: &dyn Environment, replica: &Replica, record: &Record) {
+    pub fn add_record(&mut self, environment: &dyn Environment, replica: &LogReplica, record: &Record) {
         self.is_dirty = true;
         let RecordBody::Commits(entries) = &record.body else {
             for (_, reader) in self.readers.iter_mut().filter(|(_, reader)| reader.is_live()) {
@@ -258,7 +260,7 @@ impl Feeds {
     }
 
     /// Ends the round. Returns whether a feed can make more progress at once.
-    pub fn send_batches(&mut self, environment: &mut dyn Environment, replica: &mut Replica, is_tick: bool) -> bool {
+    pub fn send_batches(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica, is_tick: bool) -> bool {
         let (now, head) = (environment.get_time(), replica.get_state().head);
         let is_resuming = self.resume_at.is_some_and(|time| time <= now);
         let answered_probe = replica.probes.get_answered_probe();
@@ -290,7 +292,7 @@ impl Feeds {
     fn send_paced_batches(
         &mut self,
         environment: &mut dyn Environment,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         mut keys: Vec<ReaderKey>,
     ) {
         let now = environment.get_time();
@@ -341,7 +343,7 @@ impl Reader {
         }
     }
 
-    fn announce_identity(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    fn announce_identity(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         if (!self.is_identity_sent || self.announced_timeline != replica.get_state().get_served_timeline())
             && let Some(identity) = replica.get_state().build_log_identity(&replica.config)
         {
@@ -383,7 +385,7 @@ impl Reader {
     }
 
     /// Answers a pending `OpenFeed` if possible. Returns the resume point's timeline if that needs a fork first.
-    fn try_open_feed(&mut self, environment: &mut dyn Environment, replica: &Replica) -> Option<u32> {
+    fn try_open_feed(&mut self, environment: &mut dyn Environment, replica: &LogReplica) -> Option<u32> {
         let Feed::Opening { resume, is_confirmed, follow_request_ids } = &mut self.feed else { return None };
         let (log, applied) = (replica.get_log(), replica.get_state());
         let resume = resume.filter(|(log_id, _)| applied.log_id == Some(*log_id)).map(|(_, point)| point);
@@ -411,7 +413,7 @@ impl Reader {
         None
     }
 
-    fn send_batch(&mut self, environment: &mut dyn Environment, replica: &mut Replica, record_budget: &mut usize) {
+    fn send_batch(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica, record_budget: &mut usize) {
         let records = self.take_record_range(environment, replica, record_budget);
         let (now, epochs) = (environment.get_time(), &replica.get_state().epochs);
         if records.is_some() && self.sent_epoch_id != epochs.get_newest_id() {
@@ -429,7 +431,8 @@ impl Reader {
                 (is_in_contact && now < received_at + WRITER_STATUS_LIFETIME).then_some(status)
             });
             let is_leader = replica.consensus.is_leader();
-            let batch = Batch { records, parts, applied_index, is_in_contact, is_leader, writer_status, attestation };
+            let batch =
+                FeedBatch { records, parts, applied_index, is_in_contact, is_leader, writer_status, attestation };
             environment.send_message(self.link, ReaderResponse::Batch(batch).into());
             self.sent_at = Some(now);
         }
@@ -438,7 +441,7 @@ impl Reader {
     fn take_record_range(
         &mut self,
         environment: &dyn Environment,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         record_budget: &mut usize,
     ) -> Option<RecordRange> {
         let Feed::Open { sent, is_live } = &mut self.feed else { return None };

@@ -10,7 +10,7 @@ use livejoin_protocol::writer::{EPOCH_COUNTER_BITS, PartHolder, RefusalCause, Wr
 
 use super::early_records::EarlyRecords;
 use crate::consensus::{Command, ReplicatedState, compute_lost_counter_max};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 
 /// The answer when Raft refuses a proposal.
 pub const RETRY_RESPONSE: WriterResponse = WriterResponse::NotLeader { leader_index: None };
@@ -43,7 +43,7 @@ pub enum PartSource<'a> {
     Reported,
 }
 
-fn has_write_quorum(replica: &Replica, record: &Record, holders: &[PartHolder]) -> bool {
+fn has_write_quorum(replica: &LogReplica, record: &Record, holders: &[PartHolder]) -> bool {
     let RecordBody::Commits(entries) = &record.body else { return true };
     let topology = &replica.config.topology;
     let mut has_copy = vec![false; topology.servers.len()];
@@ -58,7 +58,7 @@ fn has_write_quorum(replica: &Replica, record: &Record, holders: &[PartHolder]) 
 
 impl Leader {
     /// Creates the log with `new_log_id` if no earlier leader has.
-    pub fn new(replica: &mut Replica, new_log_id: LogId) -> Option<Self> {
+    pub fn new(replica: &mut LogReplica, new_log_id: LogId) -> Option<Self> {
         let (term, tail) = (replica.consensus.get_term(), replica.get_state().clone());
         let (committed_head, early_records) = (tail.head, EarlyRecords::default());
         let mut leader = Self { term, tail, proposals: VecDeque::new(), committed_head, early_records };
@@ -66,11 +66,11 @@ impl Leader {
             .then_some(leader)
     }
 
-    pub fn propose_command(&mut self, replica: &mut Replica, command: &Command) -> bool {
+    pub fn propose_command(&mut self, replica: &mut LogReplica, command: &Command) -> bool {
         self.propose_entry(replica, command, None)
     }
 
-    fn propose_entry(&mut self, replica: &mut Replica, command: &Command, parts: Option<&PartBatch>) -> bool {
+    fn propose_entry(&mut self, replica: &mut LogReplica, command: &Command, parts: Option<&PartBatch>) -> bool {
         let is_proposed = replica.consensus.propose_command(command, parts);
         if is_proposed {
             self.tail.apply_command(command).expect("a validated record follows the tail");
@@ -78,14 +78,14 @@ impl Leader {
         is_proposed
     }
 
-    pub fn propose_horizon(&mut self, replica: &mut Replica, horizon: RecordPoint) {
+    pub fn propose_horizon(&mut self, replica: &mut LogReplica, horizon: RecordPoint) {
         if horizon.index > self.tail.horizon.index && !self.tail.timelines.is_discarded(horizon.version) {
             self.propose_command(replica, &Command::AdvanceHorizon(horizon));
         }
     }
 
     /// Ends the writer's epoch and forks at the head, if an operator has accepted the loss of later commits.
-    pub fn propose_due_fork(&mut self, replica: &mut Replica, environment: &dyn Environment) {
+    pub fn propose_due_fork(&mut self, replica: &mut LogReplica, environment: &dyn Environment) {
         let lost_timeline = replica.storage.registry.lost_timeline;
         // Nothing is served or acknowledged to a client without an application, and a restore must keep its epoch until then.
         if self.tail.application.is_some()
@@ -107,7 +107,7 @@ impl Leader {
     }
 
     /// Ends an epoch from before the restart of a quorum. Lost records may have replaced its writer, and used its next positions.
-    pub fn end_outdated_epoch(&mut self, replica: &mut Replica) {
+    pub fn end_outdated_epoch(&mut self, replica: &mut LogReplica) {
         let restart_number = replica.storage.registry.restart_number;
         if get_restart_number(self.tail.writer_epoch) < restart_number {
             self.propose_command(replica, &Command::GrantEpochAbove(restart_number << EPOCH_COUNTER_BITS));
@@ -115,7 +115,7 @@ impl Leader {
     }
 
     /// Proposes the early records that are due. A refusal is reported when the writer's `Append` repeats the record.
-    pub fn append_stored_records(&mut self, replica: &mut Replica) {
+    pub fn append_stored_records(&mut self, replica: &mut LogReplica) {
         while let Some(record) = self.early_records.take_stored_record(&replica.config.topology, self.tail.head) {
             if record.writer_epoch == self.tail.writer_epoch {
                 self.append_record(replica, record, PartSource::Reported);
@@ -124,7 +124,7 @@ impl Leader {
     }
 
     /// Returns the newest record that has been committed since the previous call.
-    pub fn take_committed_proposal(&mut self, replica: &Replica) -> Option<Proposal> {
+    pub fn take_committed_proposal(&mut self, replica: &LogReplica) -> Option<Proposal> {
         let committed_index = replica.consensus.get_committed_index();
         let committed_count = self.proposals.partition_point(|proposal| proposal.entry_index <= committed_index);
         let proposal = self.proposals[committed_count.checked_sub(1)?];
@@ -137,7 +137,7 @@ impl Leader {
     /// Handles a record of the tail's epoch. Returns `None` if the answer follows once the record is committed.
     pub fn append_record(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         record: Record,
         source: PartSource<'_>,
     ) -> Option<WriterResponse> {

@@ -15,7 +15,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use super::read_tasks::{JobOutput, MESSAGE_BYTES_TARGET, ReadJob, STEP_ITEM_COUNT_MAX, Step};
 use crate::FileSystem;
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{ChangeScan, JobError, RowScan, ScanContext, ScanStep, StreamHistory};
 
 /// How long a load waits for a missing part before the reader is sent to another replica.
@@ -74,7 +74,7 @@ impl LoadTask {
         self.request.id
     }
 
-    pub fn plan_step(&mut self, replica: &mut Replica, now: Instant) -> (Step, bool) {
+    pub fn plan_step(&mut self, replica: &mut LogReplica, now: Instant) -> (Step, bool) {
         let request = self.request;
         if replica.confirmations.is_caught_up() && replica.get_state().head.index < self.record_index {
             return (Step::Wait, false);
@@ -95,8 +95,8 @@ impl LoadTask {
 
     /// Takes the next streams that have data, however large, so that none expires while an earlier one is being sent.
     /// Stops early at a stream that misses a part.
-    fn take_histories(&mut self, replica: &Replica, now: Instant) -> Result<Vec<CapturedStream>, LoadOutcome> {
-        let Replica { config, storage, .. } = replica;
+    fn take_histories(&mut self, replica: &LogReplica, now: Instant) -> Result<Vec<CapturedStream>, LoadOutcome> {
+        let LogReplica { config, storage, .. } = replica;
         let (state, LoadRequest { as_of, through, .. }) = (replica.get_state(), self.request);
         if !replica.confirmations.is_caught_up() || through > state.head.version {
             return Err(LoadOutcome::Unavailable);

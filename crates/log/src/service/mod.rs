@@ -1,4 +1,4 @@
-//! What a log server does for writers, readers and peers, on top of its `Replica`.
+//! What a log server does for writers, readers and peers, on top of its `LogReplica`.
 
 mod admission;
 mod copy_task;

@@ -11,7 +11,7 @@ use livejoin_protocol::record::{PART_BYTES_TARGET, Part, PartId};
 use livejoin_protocol::replication::ReplicationMessage;
 
 use super::{CopyTask, LoadTask};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{JobError, StreamHistory};
 use crate::{FileSystem, Lane};
 
@@ -57,7 +57,7 @@ impl ReadTask {
     }
 
     /// Returns the next step, and whether it is the last.
-    pub fn plan_step(&mut self, replica: &mut Replica, now: Instant) -> (Step, bool) {
+    pub fn plan_step(&mut self, replica: &mut LogReplica, now: Instant) -> (Step, bool) {
         match self {
             Self::Load(task) => task.plan_step(replica, now),
             Self::Fetch(task) => (task.plan_step(replica), task.ids.is_empty()),
@@ -106,7 +106,7 @@ impl FetchTask {
         Self { ids, is_for_peer }
     }
 
-    fn plan_step(&mut self, replica: &Replica) -> Step {
+    fn plan_step(&mut self, replica: &LogReplica) -> Step {
         let (parts, head_index, is_for_peer) =
             (&replica.storage.parts, replica.get_state().head.index, self.is_for_peer);
         let (mut result, mut disk_ids, mut byte_count) = (FetchResult::default(), Vec::new(), 0);

@@ -16,7 +16,7 @@ use super::pacing::Pacer;
 use super::read_tasks::{JobOutput, ReadJob, ReadTask, Step};
 use super::read_timeout::{ReadJobHandle, ReadTimeout};
 use crate::disk::JobHandle;
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::{Lane, LogError};
 
 /// Results wait while the link's queue exceeds this.
@@ -50,7 +50,7 @@ impl QueuedRead {
     }
 
     /// Returns the next step, and the task unless that step is the last.
-    fn plan_step(self, replica: &mut Replica, now: Instant) -> (Step, Option<ReadTask>) {
+    fn plan_step(self, replica: &mut LogReplica, now: Instant) -> (Step, Option<ReadTask>) {
         if let Some((job, failure)) = self.continuation {
             return (Step::Run { job, failure }, self.task);
         }
@@ -95,7 +95,7 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub fn add_task(&mut self, replica: &mut Replica, link: LinkId, task: ReadTask) {
+    pub fn add_task(&mut self, replica: &mut LogReplica, link: LinkId, task: ReadTask) {
         let queue = self.queues.entry((link, task.get_lane())).or_default();
         queue.push_read(QueuedRead { continuation: None, task: Some(task) });
         if queue.item_count > QUEUED_ITEM_COUNT_MAX {
@@ -157,7 +157,7 @@ impl Reads {
     }
 
     /// Returns whether a task can make more progress at once.
-    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<bool, LogError> {
         let now = environment.get_time();
         self.queues.values_mut().try_for_each(|queue| queue.finish_job(replica))?;
         if replica.config.has_peers() {
@@ -200,7 +200,7 @@ impl ReadQueue {
         }
     }
 
-    fn finish_job(&mut self, replica: &mut Replica) -> Result<(), LogError> {
+    fn finish_job(&mut self, replica: &mut LogReplica) -> Result<(), LogError> {
         let Some(result) = JobHandle::take_result(&mut self.job) else { return Ok(()) };
         let (failure_message, task) = self.running.take().expect("a job has a task");
         match result {
@@ -246,7 +246,7 @@ impl ReadQueue {
     fn run_steps(
         &mut self,
         environment: &mut dyn Environment,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         lane: Lane,
     ) -> bool {

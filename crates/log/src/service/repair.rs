@@ -11,7 +11,7 @@ use livejoin_protocol::record::{Part, PartId};
 use livejoin_protocol::replication::{CopyOutcome, Gap, ReplicationMessage};
 
 use crate::disk::JobHandle;
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{DataFile, Event, Sequence, get_first_id_after, is_image_intact};
 use crate::{Lane, LogError};
 
@@ -67,14 +67,14 @@ struct CopyRequest {
     id: u64,
 }
 
-fn choose_peer_link(replica: &Replica, shard: u32, rotation: usize) -> Option<LinkId> {
+fn choose_peer_link(replica: &LogReplica, shard: u32, rotation: usize) -> Option<LinkId> {
     let mut links = replica.config.topology.get_replicas(shard).filter_map(|index| replica.peers.get_live_link(index));
     links.nth((rotation + shard as usize).checked_rem(links.clone().count())?)
 }
 
 impl Repair {
     /// Returns whether all data committed before the start is durable here, and nothing has been lacking for long.
-    pub fn is_complete(&self, replica: &Replica) -> bool {
+    pub fn is_complete(&self, replica: &LogReplica) -> bool {
         let overdue_index = self.recent_head_indexes.back().copied().unwrap_or(0);
         self.repaired_sequence.is_some_and(|sequence| sequence <= replica.storage.journal.durable_sequence)
             && replica.storage.parts.get_gaps().is_empty()
@@ -85,7 +85,7 @@ impl Repair {
         self.copies.values().any(ShardCopy::is_active)
     }
 
-    pub fn handle_tick(&mut self, replica: &Replica) {
+    pub fn handle_tick(&mut self, replica: &LogReplica) {
         self.recent_head_indexes.push_front(replica.get_state().head.index);
         self.recent_head_indexes.truncate(OVERDUE_TICK_COUNT);
         if self.next_id.is_none() && self.fetch_links.is_empty() {
@@ -96,7 +96,7 @@ impl Repair {
         }
     }
 
-    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<(), LogError> {
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<(), LogError> {
         self.fetch_missing_parts(environment, replica);
         self.finish_copies(environment, replica)?;
         self.start_copies(environment, replica);
@@ -109,7 +109,7 @@ impl Repair {
         Ok(())
     }
 
-    fn fetch_missing_parts(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    fn fetch_missing_parts(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         self.fetch_links.retain(|link| replica.peers.is_link_open(*link));
         if !self.fetch_links.is_empty() || replica.storage.is_flush_behind() {
             return;
@@ -134,7 +134,7 @@ impl Repair {
 
     pub fn handle_parts(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         parts: Vec<Part>,
         expired: Vec<PartId>,
@@ -160,7 +160,7 @@ impl Repair {
         }
     }
 
-    fn start_copies(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    fn start_copies(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         let mut active_count = self.copies.values().filter(|copy| copy.is_active()).count();
         for &gap in replica.storage.parts.get_gaps() {
             self.copies.entry((gap.shard, gap.stream)).or_insert(ShardCopy::new(gap, None));
@@ -191,7 +191,7 @@ impl Repair {
         }
     }
 
-    pub fn handle_copy_ended(&mut self, replica: &mut Replica, request_id: u64, outcome: CopyOutcome) {
+    pub fn handle_copy_ended(&mut self, replica: &mut LogReplica, request_id: u64, outcome: CopyOutcome) {
         let Some(copy) = self.find_receiving_copy(request_id) else { return };
         let CopyPhase::Receiving { request, image } = std::mem::replace(&mut copy.phase, CopyPhase::Ready) else {
             return;
@@ -207,7 +207,7 @@ impl Repair {
         copy.phase = CopyPhase::Writing { job: Some(job), request, outcome };
     }
 
-    fn finish_copies(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<(), LogError> {
+    fn finish_copies(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<(), LogError> {
         // The lost block may be one that the copy has already written, so the copy starts again.
         replica.storage.new_damage.drain(..).for_each(|gap| _ = self.copies.remove(&(gap.shard, gap.stream)));
         for copy in self.copies.values_mut() {
@@ -247,7 +247,7 @@ impl ShardCopy {
         matches!(self.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. })
     }
 
-    fn advance_cursor(&mut self, replica: &mut Replica, outcome: CopyOutcome) {
+    fn advance_cursor(&mut self, replica: &mut LogReplica, outcome: CopyOutcome) {
         self.phase = CopyPhase::Ready;
         match outcome {
             CopyOutcome::Partial { last_stream } => self.after_stream = Some(last_stream),

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, PartSource, RETRY_RESPONSE};
 use crate::consensus::{Command, Waiter, is_fork_early};
-use crate::replica::Replica;
+use crate::replica::LogReplica;
 use crate::storage::{Event, Sequence};
 
 /// Further requests to a new leader that is not yet established are answered by `NotLeader`.
@@ -67,14 +67,14 @@ pub struct Writers {
 
 /// The parts of a record that its writer has abandoned stay in memory until another record takes its index. Several
 /// attempts could so fill the buffer that a further one needs. A writer with records in flight ignores the request.
-fn request_orphan_removal(environment: &mut dyn Environment, replica: &Replica, link: LinkId) {
+fn request_orphan_removal(environment: &mut dyn Environment, replica: &LogReplica, link: LinkId) {
     if replica.storage.parts.get_pending_bytes() > IDLE_PENDING_BYTES_MAX {
         let version = replica.get_state().head.version;
         environment.send_message(link, WriterResponse::AdvanceRequested { version }.into());
     }
 }
 
-fn drop_tables(replica: &mut Replica, application_checksum: u64, tables: &[TableId]) {
+fn drop_tables(replica: &mut LogReplica, application_checksum: u64, tables: &[TableId]) {
     let state = replica.get_state();
     if tables.iter().any(|table| !replica.storage.dropped_tables.contains_table(*table))
         && state.application.as_deref().map(xxh3_64) == Some(application_checksum)
@@ -113,7 +113,7 @@ impl Writers {
         }
     }
 
-    pub fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Instant) {
+    pub fn handle_link_closed(&mut self, replica: &LogReplica, link: LinkId, now: Instant) {
         self.leader.iter_mut().for_each(|leader| leader.early_records.handle_link_closed(link));
         let Some(writer) = self.links.remove(&link) else { return };
         self.deferred_requests.retain(|(other, _)| *other != link);
@@ -126,7 +126,7 @@ impl Writers {
     pub fn handle_request(
         &mut self,
         environment: &mut dyn Environment,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         request: WriterRequest,
     ) {
@@ -234,7 +234,7 @@ impl Writers {
         response.into_iter().for_each(|response| environment.send_message(link, response.into()));
     }
 
-    fn bind_link(&mut self, environment: &mut dyn Environment, replica: &Replica, link: LinkId, log_id: LogId) {
+    fn bind_link(&mut self, environment: &mut dyn Environment, replica: &LogReplica, link: LinkId, log_id: LogId) {
         let writer = self.links.entry(link).or_default();
         writer.expected_log_id = Some(log_id);
         if !writer.is_identity_sent
@@ -247,7 +247,7 @@ impl Writers {
     }
 
     /// Treats the bytes of a request that is still arriving as a heartbeat, since the real ones are queued behind it.
-    pub fn answer_partial_requests(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn answer_partial_requests(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         let Some(leader_index) = replica.consensus.get_leader_index() else { return };
         let epoch = Some(replica.get_state().writer_epoch);
         for (&link, writer) in &self.links {
@@ -267,7 +267,7 @@ impl Writers {
     }
 
     /// An epoch above the leader's means that the leader is deposed or that the log went back. A quorum decides.
-    fn check_unknown_epoch(&self, replica: &mut Replica, link: LinkId, epoch: u64) {
+    fn check_unknown_epoch(&self, replica: &mut LogReplica, link: LinkId, epoch: u64) {
         if self.leader.as_ref().is_some_and(|leader| epoch > leader.tail.writer_epoch) {
             replica.request_confirmation(link, Waiter::Epoch { epoch, request_id: None });
         }
@@ -276,7 +276,7 @@ impl Writers {
     fn store_parts(
         &mut self,
         environment: &mut dyn Environment,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         epoch: u64,
         batch_id: u64,
@@ -316,7 +316,7 @@ impl Writers {
 
     /// Deletes the pending parts if they are large and all belong to fenced epochs, whose records are all applied. The next
     /// record would delete them too, but they may leave no space for its parts.
-    pub fn discard_abandoned_parts(&mut self, replica: &mut Replica) {
+    pub fn discard_abandoned_parts(&mut self, replica: &mut LogReplica) {
         // From then on, no proposal counts the parts that an earlier process has stored.
         if !replica.confirmations.is_caught_up() {
             return;
@@ -338,7 +338,7 @@ impl Writers {
     }
 
     /// Closes the links whose dropped parts would now fit, since a writer sends parts again only on a new link.
-    pub fn request_dropped_parts(&self, replica: &mut Replica) {
+    pub fn request_dropped_parts(&self, replica: &mut LogReplica) {
         for (link, writer) in &self.links {
             if writer.dropped_bytes.is_some_and(|byte_count| replica.storage.has_space_for_parts(byte_count)) {
                 replica.reject_link(*link, "its parts were dropped while the disk was full");
@@ -346,7 +346,7 @@ impl Writers {
         }
     }
 
-    fn add_early_record(&mut self, replica: &Replica, link: LinkId, record: Record) {
+    fn add_early_record(&mut self, replica: &LogReplica, link: LinkId, record: Record) {
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.tail.writer_epoch == record.writer_epoch) {
             self.links.entry(link).or_default().is_appending = true;
             leader.early_records.add_record(record, &replica.config.topology, leader.tail.head.index);
@@ -363,13 +363,13 @@ impl Writers {
     }
 
     /// Must follow `update_leadership`.
-    pub fn append_stored_records(&mut self, replica: &mut Replica) {
+    pub fn append_stored_records(&mut self, replica: &mut LogReplica) {
         self.leader.iter_mut().for_each(|leader| leader.append_stored_records(replica));
     }
 
     fn acquire_epoch(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         name: String,
         now: Instant,
@@ -392,7 +392,7 @@ impl Writers {
 
     fn append_record(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut LogReplica,
         link: LinkId,
         record: Record,
         source: PartSource<'_>,
@@ -405,7 +405,7 @@ impl Writers {
     }
 
     /// Follows Raft's view of who leads. Must be called before a command is proposed.
-    pub fn update_leadership(&mut self, environment: &mut dyn Environment, replica: &mut Replica) {
+    pub fn update_leadership(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) {
         let consensus = &replica.consensus;
         if self.leader.take_if(|leader| !consensus.is_leader() || leader.term != consensus.get_term()).is_some() {
             tracing::info!(term = consensus.get_term(), "no longer the leader");
@@ -438,7 +438,7 @@ impl Writers {
     }
 
     /// Must be called when a command that grants an epoch has been applied.
-    pub fn announce_epoch(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn announce_epoch(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         let (applied, epoch) = (replica.get_state(), replica.get_state().writer_epoch);
         tracing::info!(epoch, writer_name = applied.writer_name, "new writer epoch");
         self.lease_expires_at = Some(environment.get_time() + WRITER_LEASE);
@@ -454,7 +454,7 @@ impl Writers {
     }
 
     /// Tells the writer of its committed records without waiting for this server's disk. Must follow `update_leadership`.
-    pub fn announce_records(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn announce_records(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         let Some(proposal) = self.leader.as_mut().and_then(|leader| leader.take_committed_proposal(replica)) else {
             return;
         };
@@ -465,7 +465,7 @@ impl Writers {
     }
 
     /// Tells the writer of the records that this follower has seen committed before the leader, and not yet applied.
-    pub fn announce_early_commit(&self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn announce_early_commit(&self, environment: &mut dyn Environment, replica: &LogReplica) {
         let Some(record) = replica.get_log().find_unapplied_record(replica.consensus.get_committed_index()) else {
             return;
         };
@@ -475,7 +475,7 @@ impl Writers {
         }
     }
 
-    pub fn acknowledge_parts(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+    pub fn acknowledge_parts(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         self.lease_expires_at.get_or_insert(environment.get_time() + WRITER_LEASE);
         if !replica.consensus.is_started()
             || replica.consensus.needs_confirmation()
@@ -506,7 +506,7 @@ impl Writers {
         self.links.keys().copied()
     }
 
-    pub fn advance_horizon(&mut self, replica: &mut Replica, horizon: RecordPoint) {
+    pub fn advance_horizon(&mut self, replica: &mut LogReplica, horizon: RecordPoint) {
         self.leader.iter_mut().for_each(|leader| leader.propose_horizon(replica, horizon));
     }
 
@@ -514,7 +514,7 @@ impl Writers {
     pub fn notify_active_writer(
         &self,
         environment: &mut dyn Environment,
-        replica: &Replica,
+        replica: &LogReplica,
         response: &WriterResponse,
     ) {
         let epoch = Some(replica.get_state().writer_epoch);

@@ -7,7 +7,7 @@ use livejoin_data::{Change, ChangeReader, StreamId};
 use livejoin_progress::{EpochHistory, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{
-    Batch, FeedStart, FilteredRecord, HeldPoint, LoadOutcome, ReaderRequest, ReaderResponse,
+    FeedBatch, FeedStart, FilteredRecord, HeldPoint, LoadOutcome, ReaderRequest, ReaderResponse,
 };
 use livejoin_protocol::record::{LogId, LogTopology, Part, PartId, RecordBody, RecordPoint};
 use rand::Rng;
@@ -257,7 +257,7 @@ impl Reader {
         }
     }
 
-    fn check_batch(&mut self, model: &mut Model, batch: Batch) {
+    fn check_batch(&mut self, model: &mut Model, batch: FeedBatch) {
         let Some(range) = batch.records else { return };
         let (_, point) = self.resume.as_mut().unwrap();
         assert_eq!(std::mem::replace(point, range.through), range.previous, "the feed has a gap");

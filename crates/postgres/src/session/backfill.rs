@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::SessionConfig;
-use super::link::SourceLink;
+use super::handle::SourceHandle;
 use super::progress::Progress;
 use super::table_reader::{PageRange, TableReader, check_copied_tables};
 use super::target::Target;
@@ -41,7 +41,7 @@ const SNAPSHOT_SQL: &str =
     "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT pg_current_snapshot(), pg_current_wal_insert_lsn()";
 
 pub(super) struct Backfills<'a> {
-    pub link: &'a SourceLink,
+    pub handle: &'a SourceHandle,
     pub config: &'a SessionConfig,
     pub target: &'a Target,
     /// The stream applies no batch while this is locked.
@@ -77,7 +77,7 @@ impl Backfills<'_> {
                     }
                 }
                 _ = poll_timer.tick() => {
-                    for mapping in self.link.call(|ingest| ingest.list_missing_tables()).await? {
+                    for mapping in self.handle.call(|ingest| ingest.list_missing_tables()).await? {
                         let create_attempt = || Attempt { retry_at: Some(Instant::now()), retry_delay: RETRY_DELAY_MIN };
                         let attempt = attempts.entry(mapping.table.name.clone()).or_insert_with(create_attempt);
                         if copies.len() < copy_count_max
@@ -96,7 +96,7 @@ impl Backfills<'_> {
         match error {
             SourceError::Setup(_) | SourceError::Reload(_) => {
                 let message = error.to_string();
-                self.link.call(move |ingest| ingest.report_copy_failure(&mapping, message)).await
+                self.handle.call(move |ingest| ingest.report_copy_failure(&mapping, message)).await
             }
             _ => Ok(()),
         }
@@ -113,7 +113,7 @@ impl Backfills<'_> {
         let Some((id, mapping)) = self.start_backfill(&mut connection, mapping).await? else { return Ok(()) };
         let result = self.copy_rows(&mut connection, id, &mapping).await;
         let outcome = result.as_ref().map_err(ToString::to_string).copied();
-        self.link.call(move |ingest| ingest.finish_copy(id, outcome)).await?;
+        self.handle.call(move |ingest| ingest.finish_copy(id, outcome)).await?;
         result
     }
 
@@ -130,7 +130,7 @@ impl Backfills<'_> {
                 let result = connection.execute(SNAPSHOT_SQL).await?;
                 let snapshot = CopySnapshot { xids: get_text(&result, 0, 0)?.parse()?, lsn_max: get_lsn(&result, 1)? };
                 let mapping = mapping.clone();
-                match self.link.call(move |ingest| ingest.start_backfill(&mapping, snapshot)).await? {
+                match self.handle.call(move |ingest| ingest.start_backfill(&mapping, snapshot)).await? {
                     BackfillStart::Started(id, mapping) => return Ok(Some((id, mapping))),
                     BackfillStart::Cancelled => return Ok(None),
                     BackfillStart::SnapshotTooOld => connection.execute("ROLLBACK").await?,
@@ -150,7 +150,7 @@ impl Backfills<'_> {
         let mut blocking_check_at = Instant::now();
         while let Some(rows) = reader.fetch_rows(connection).await? {
             progress.add_rows(&mapping.upstream.qualified_name, rows.len());
-            self.link.send(move |ingest| ingest.add_copied_rows(id, &rows)).await?;
+            self.handle.send(move |ingest| ingest.add_copied_rows(id, &rows)).await?;
             loop {
                 if Instant::now() >= blocking_check_at {
                     blocking_check_at = Instant::now() + BLOCKING_CHECK_INTERVAL;
@@ -158,7 +158,7 @@ impl Backfills<'_> {
                         return Err(SourceError::LockRequested);
                     }
                 }
-                match self.link.call(move |ingest| ingest.get_copy_state(id)).await? {
+                match self.handle.call(move |ingest| ingest.get_copy_state(id)).await? {
                     CopyState::AcceptsRows(row_count) => break reader.limit_fetch(row_count),
                     CopyState::Full => sleep(CAPACITY_POLL_INTERVAL).await,
                     CopyState::Discarded => return Err(SourceError::CatalogChanged),

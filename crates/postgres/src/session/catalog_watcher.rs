@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::SessionConfig;
-use super::link::SourceLink;
+use super::handle::SourceHandle;
 use super::publication::list_needed_relation_ids;
 use super::refusal_timer::RefusalTimer;
 use super::revert_guard::TableStates;
@@ -93,7 +93,7 @@ impl CatalogWatcher {
     pub async fn check_catalog(
         &mut self,
         connection: &mut Connection,
-        link: &SourceLink,
+        handle: &SourceHandle,
         config: &SessionConfig,
     ) -> Result<CatalogCheck> {
         let outcome = self.guard.check_catalog(connection).await?;
@@ -101,10 +101,10 @@ impl CatalogWatcher {
             return Err(SourceError::TargetChanged("a setting of the role or the database has changed".to_owned()));
         }
         let mut check = outcome.check;
-        self.report_reverts(connection, link).await?;
+        self.report_reverts(connection, handle).await?;
         if outcome.has_changed && !self.is_blocked || self.is_read_due() {
-            self.read_catalog(connection, link, config).await?;
-            self.report_reverts(connection, link).await?;
+            self.read_catalog(connection, handle, config).await?;
+            self.report_reverts(connection, handle).await?;
         }
         if self.is_blocked {
             check.altered_table_ids.extend(self.guard.list_changed_tables(connection).await?);
@@ -123,27 +123,28 @@ impl CatalogWatcher {
         self.mapping.tables.iter().filter(move |it| table_ids.contains(&it.table.id)).map(|it| it.upstream.id)
     }
 
-    async fn report_reverts(&mut self, connection: &mut Connection, link: &SourceLink) -> Result<()> {
+    async fn report_reverts(&mut self, connection: &mut Connection, handle: &SourceHandle) -> Result<()> {
         let (suspects, states) = (self.guard.reverts.take_suspects(), self.guard.reverts.take_update());
         if suspects.is_empty() && states.is_none() {
             return Ok(());
         }
         let lsn = connection.query_json("SELECT pg_current_wal_insert_lsn() - '0/0'").await?;
-        link.call(move |ingest| {
-            suspects.into_iter().for_each(|(relation_id, cause)| ingest.discard_table(relation_id, cause));
-            states.into_iter().for_each(|states| ingest.set_table_states(states, lsn));
-        })
-        .await
+        handle
+            .call(move |ingest| {
+                suspects.into_iter().for_each(|(relation_id, cause)| ingest.discard_table(relation_id, cause));
+                states.into_iter().for_each(|states| ingest.set_table_states(states, lsn));
+            })
+            .await
     }
 
     async fn read_catalog(
         &mut self,
         connection: &mut Connection,
-        link: &SourceLink,
+        handle: &SourceHandle,
         config: &SessionConfig,
     ) -> Result<()> {
         let started_at = Instant::now();
-        let (sources, schema) = link.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
+        let (sources, schema) = handle.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
         let table_states = self.guard.reverts.get_states().clone();
         let result = compile_sources(connection, config, &sources, &schema, table_states, &mut self.shadowing).await;
         self.is_blocked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
@@ -178,7 +179,7 @@ impl CatalogWatcher {
             return Ok(());
         }
         self.mapping = sources.current.clone();
-        link.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
+        handle.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
         self.guard.replace_with(connection, guard).await
     }
 }

@@ -14,7 +14,7 @@ use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::source::{FollowedServer, ResumePoint, ServerIdentity, WalPosition};
 
-pub(crate) struct Upstream<'a> {
+pub(crate) struct UpstreamObservation<'a> {
     pub server: ServerIdentity,
     pub flush_lsn: u64,
     /// `None` if the slot is missing or has lost WAL.
@@ -38,7 +38,7 @@ pub(super) async fn identify_server(replication: &mut Connection) -> Result<(Ser
 
 /// Returns the proof that the stream has yet to give, or the reload that is needed instead.
 pub(crate) fn check_continuity(
-    upstream: &Upstream<'_>,
+    upstream: &UpstreamObservation<'_>,
     followed_server: Option<FollowedServer>,
     resume_point: Option<ResumePoint>,
 ) -> Result<Proof, Reload> {
@@ -116,7 +116,7 @@ mod tests {
                 anchor: Commit { start_lsn: 200, end_lsn: 240, transaction_id: 9, time_us: 0 },
             };
             let server = ServerIdentity { timeline: 3, ..identity };
-            let upstream = Upstream {
+            let upstream = UpstreamObservation {
                 server,
                 flush_lsn: 1000,
                 slot_lsn: Some(200),

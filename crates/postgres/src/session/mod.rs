@@ -7,7 +7,7 @@ mod backfill;
 mod catalog_watcher;
 mod check_budget;
 pub(crate) mod continuity;
-mod link;
+mod handle;
 mod pacing;
 mod progress;
 mod publication;
@@ -31,7 +31,7 @@ use tokio::sync::{Mutex, watch};
 
 use self::backfill::Backfills;
 use self::catalog_watcher::{CatalogWatcher, compile_sources};
-use self::link::SourceLink;
+use self::handle::SourceHandle;
 pub(crate) use self::revert_guard::TableStates;
 use self::stream::StreamStart;
 use self::target::Target;
@@ -62,13 +62,13 @@ pub(crate) struct SessionConfig {
 }
 
 /// Runs sessions whenever the source is active. Returns when the node has stopped.
-pub(crate) async fn run_sessions(handle: RemoteHandle<Source>, config: SessionConfig) {
-    while let Ok(generation) = handle.call(|source, _| source.get_generation()).await {
+pub(crate) async fn run_sessions(remote: RemoteHandle<Source>, config: SessionConfig) {
+    while let Ok(generation) = remote.call(|source, _| source.get_generation()).await {
         if let Some(generation) = generation {
-            let link = SourceLink { handle: handle.clone(), generation };
+            let handle = SourceHandle { remote: remote.clone(), generation };
             tokio::select! {
-                _ = repeat_sessions(&link, &config) => {}
-                () = link.wait_for_deactivation(ACTIVATION_POLL_INTERVAL) => {}
+                _ = repeat_sessions(&handle, &config) => {}
+                () = handle.wait_for_deactivation(ACTIVATION_POLL_INTERVAL) => {}
             }
         }
         tokio::time::sleep(ACTIVATION_POLL_INTERVAL).await;
@@ -94,12 +94,12 @@ struct Retry {
     connection_shortage_count: u32,
 }
 
-async fn repeat_sessions(link: &SourceLink, config: &SessionConfig) -> Result<Infallible> {
+async fn repeat_sessions(handle: &SourceHandle, config: &SessionConfig) -> Result<Infallible> {
     let (mut retry, mut delay, mut previous_message) = (Retry::default(), RETRY_DELAY_MIN, String::new());
     loop {
-        let Err(error) = run_session(link, config, &mut retry).await;
+        let Err(error) = run_session(handle, config, &mut retry).await;
         let message = error.to_string();
-        let was_streaming = link.call(move |ingest| ingest.end_session(message)).await?;
+        let was_streaming = handle.call(move |ingest| ingest.end_session(message)).await?;
         let message = error.to_string();
         match error {
             SourceError::CatalogChanged => tracing::info!("{message}"),
@@ -118,16 +118,16 @@ async fn repeat_sessions(link: &SourceLink, config: &SessionConfig) -> Result<In
 }
 
 struct Session<'a> {
-    link: &'a SourceLink,
+    handle: &'a SourceHandle,
     config: &'a SessionConfig,
     target: &'a Target,
     control: Connection,
     replication: Connection,
 }
 
-async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retry) -> Result<Infallible> {
-    link.call(|ingest| ingest.check_log()).await??;
-    let application_name = link.call(|ingest| ingest.get_application_name()).await?;
+async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut Retry) -> Result<Infallible> {
+    handle.call(|ingest| ingest.check_log()).await??;
+    let application_name = handle.call(|ingest| ingest.get_application_name()).await?;
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
     let target = Target::read(&mut control).await?;
@@ -137,12 +137,12 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         retry.shadowing = ShadowingCheck::default();
     }
     let (mut replication, wal_proof) = tokio::select! {
-        result = open_replication(link, &config.url, &target, &application_name, slot.as_ref(), retry) => result?,
+        result = open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), retry) => result?,
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
     };
     enable_statistics(&mut replication).await?;
     let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
-    let session = Session { link, config, target: &target, control, replication };
+    let session = Session { handle, config, target: &target, control, replication };
     tokio::select! {
         result = replicate_tables(session, slot, wal_proof, &application_name, retry) => result,
         result = target.watch_backends(&config.url, backend_pids) => result,
@@ -152,7 +152,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
 /// Returns a replication connection to `target`. Before a reload, it first reads the proof while the session has no
 /// other WAL sender, since the server may have only one free.
 async fn open_replication(
-    link: &SourceLink,
+    handle: &SourceHandle,
     url: &PostgresUrl,
     target: &Target,
     application_name: &str,
@@ -166,15 +166,15 @@ async fn open_replication(
     // Before the timeouts of physical replication, which a handover would only repeat.
     enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
-    link.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
+    handle.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
     retry.is_proof_postponed = false;
     let (followed_server, resume_point) =
-        link.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
+        handle.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
     let Some(old) = followed_server.map(|it| it.identity).filter(|old| old.system_id == server.system_id) else {
         return Ok((replication, WalProof::default()));
     };
     let switch_lsn = continuity::read_switch_lsn(&mut replication, old.timeline, server.timeline).await?;
-    let upstream = continuity::Upstream {
+    let upstream = continuity::UpstreamObservation {
         server,
         flush_lsn,
         slot_lsn: slot.and_then(|slot| slot.confirmed_lsn),
@@ -185,7 +185,7 @@ async fn open_replication(
     let continuity_reload = continuity::check_continuity(&upstream, followed_server, resume_point).err();
     let reload = continuity_reload.into_iter().chain(retry.reload.clone()).min_by_key(|reload| reload.surviving_lsn);
     let is_resumable = reload.is_none();
-    let anchors = link.call(move |ingest| ingest.list_anchors_to_prove(reload.as_ref())).await?;
+    let anchors = handle.call(move |ingest| ingest.list_anchors_to_prove(reload.as_ref())).await?;
     let mut proof = WalProof::new(switch_lsn, flush_lsn);
     if is_resumable || anchors.is_empty() {
         retry.is_proof_postponed = !anchors.is_empty();
@@ -205,12 +205,13 @@ async fn replicate_tables(
     application_name: &str,
     retry: &mut Retry,
 ) -> Result<Infallible> {
-    let Session { link, config, target, .. } = session;
+    let Session { handle, config, target, .. } = session;
     session.release_slot(slot.as_ref(), application_name).await?;
 
-    let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
+    let (schema, resume_point) =
+        handle.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
     let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
-    let mut sources = link.call(|ingest| ingest.take_sources()).await?;
+    let mut sources = handle.call(|ingest| ingest.take_sources()).await?;
     if !sources.is_first_deploy {
         let publication_id = resume_point.as_ref().and_then(|point| point.snapshot.publication_id);
         publication::wait_for_restore(&mut session.control, config, publication_id).await?;
@@ -220,9 +221,9 @@ async fn replicate_tables(
 
     let (server, _) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
-    let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
+    let followed_server = handle.call(|ingest| ingest.get_followed_server()).await?;
     let switch_lsn = wal_proof.switch_lsn;
-    let upstream = continuity::Upstream {
+    let upstream = continuity::UpstreamObservation {
         server,
         flush_lsn: retry.initial_flush_lsn,
         slot_lsn,
@@ -247,7 +248,7 @@ async fn replicate_tables(
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && publish_tables(&mut session.control, &target, &config.slot_name).await.is_ok()
                 && let application = target.application.clone()
-                && link.call(move |ingest| ingest.adopt_deploy(id, &application)).await?
+                && handle.call(move |ingest| ingest.adopt_deploy(id, &application)).await?
             {
                 mapping = target;
                 sources.current = source;
@@ -265,7 +266,7 @@ async fn replicate_tables(
     session.enable_slot_failover().await?;
     let start = match &proof {
         Some(proof) => StreamStart::Anchor(proof.anchor.start_lsn),
-        None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
+        None => StreamStart::NewSlot(handle.call(|ingest| ingest.get_snapshot_lsn()).await?),
     };
     let mut watcher = CatalogWatcher::new(guard, &compiled, target);
     if proof.is_none() {
@@ -274,9 +275,9 @@ async fn replicate_tables(
     }
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
-    link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
+    handle.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
-    let backfills = Backfills { link, config, target, stream_lock: &stream_lock };
+    let backfills = Backfills { handle, config, target, stream_lock: &stream_lock };
     tokio::select! {
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
         result = backfills.copy_missing_tables(retry.connection_shortage_count) => result,
@@ -313,10 +314,10 @@ impl Session<'_> {
     /// still holds the slot.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {
         // A source that was fenced without noticing must not disturb its successor.
-        let confirmation_id = self.link.call(|ingest| ingest.request_confirmation()).await?;
-        self.link.wait_until(move |ingest| ingest.is_confirmed(confirmation_id)).await?;
+        let confirmation_id = self.handle.call(|ingest| ingest.request_confirmation()).await?;
+        self.handle.wait_until(move |ingest| ingest.is_confirmed(confirmation_id)).await?;
         let slot_name = self.config.slot_name.clone();
-        if slot.is_some() && !self.link.call(move |ingest| ingest.owns_slot(&slot_name)).await? {
+        if slot.is_some() && !self.handle.call(move |ingest| ingest.owns_slot(&slot_name)).await? {
             let name = self.config.slot_name.as_str();
             return Err(SourceError::Setup(format!(
                 "slot \"{name}\" was not created for this log; each cluster needs its own --postgres-slot. If its \

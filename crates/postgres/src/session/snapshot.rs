@@ -59,12 +59,12 @@ impl Session<'_> {
 
     /// Forks the log, and claims the slot.
     pub(super) async fn start_reload(&mut self, reload: Reload, proof: WalProof) -> Result<()> {
-        self.link.wait_until(|ingest| ingest.is_flushed()).await?;
-        self.link.call(move |ingest| ingest.start_reload(&reload, proof)).await?;
-        self.link.wait_until(|ingest| ingest.is_flushed()).await?;
+        self.handle.wait_until(|ingest| ingest.is_flushed()).await?;
+        self.handle.call(move |ingest| ingest.start_reload(&reload, proof)).await?;
+        self.handle.wait_until(|ingest| ingest.is_flushed()).await?;
         let slot_name = self.config.slot_name.clone();
-        self.link.call(move |ingest| ingest.claim_slot(&slot_name)).await?;
-        self.link.wait_until(|ingest| ingest.is_flushed()).await
+        self.handle.call(move |ingest| ingest.claim_slot(&slot_name)).await?;
+        self.handle.wait_until(|ingest| ingest.is_flushed()).await
     }
 
     /// Replaces the slot, and the log's tables. `started_at` is set while rows are being read.
@@ -89,7 +89,7 @@ impl Session<'_> {
         unpublished_ids.extend(mapping.list_unpublished_ids());
         let mut omitted_ids = unpublished_ids.clone();
         let staged_mapping = mapping.clone();
-        let router = self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
+        let router = self.handle.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
         *started_at = Some(Instant::now());
         let mut tables = Vec::from_iter(mapping.list_replicable_tables());
@@ -97,7 +97,7 @@ impl Session<'_> {
         tables.sort_by_cached_key(|it| router.get_table_rank(it.table.id));
         let progress = Progress::with_bar(tables.iter().map(|it| it.upstream.estimated_row_count).sum());
         let copy = SnapshotCopy {
-            link: self.link,
+            handle: self.handle,
             config: self.config,
             target: self.target,
             router: router.clone(),
@@ -117,15 +117,15 @@ impl Session<'_> {
         for omitted in mapping.list_replicable_tables().filter(|it| omitted_ids.contains(&it.upstream.id)) {
             tracing::info!(table = omitted.table.name, "the snapshot omits a table, which is copied afterwards");
             let id = omitted.table.id;
-            self.link.call(move |ingest| ingest.omit_staged_table(id)).await?;
+            self.handle.call(move |ingest| ingest.omit_staged_table(id)).await?;
         }
-        self.link.call(move |ingest| ingest.omit_incomplete_routings(&router)).await?;
+        self.handle.call(move |ingest| ingest.omit_incomplete_routings(&router)).await?;
         let time = self.control.query_text(UNIX_TIME_SQL).await?;
         let time = time.parse().map_err(|_| SourceError::Response(format!("the time \"{time}\" is not an integer")))?;
         let timed_mapping = mapping.clone();
-        self.link.call(move |ingest| ingest.stage_time(&timed_mapping, time)).await?;
+        self.handle.call(move |ingest| ingest.stage_time(&timed_mapping, time)).await?;
         let (loaded_mapping, table_states) = (mapping.clone(), guard.reverts.get_states().clone());
-        self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn, table_states)).await?;
+        self.handle.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn, table_states)).await?;
         *started_at = None;
         Ok((mapping, guard))
     }
@@ -133,7 +133,7 @@ impl Session<'_> {
     /// As `create_slot`, and also compiles `sources` in the snapshot. Takes another one while a deployed query waits for the
     /// next transaction of a migration.
     async fn open_snapshot(&mut self, sources: &Sources, previous: &Mapping, mut has_slot: bool) -> Result<Snapshot> {
-        let (successor, deployed_names) = (self.link)
+        let (successor, deployed_names) = (self.handle)
             .call(|ingest| (ingest.get_deployed_schema().create_empty_successor(), ingest.list_deployed_query_names()))
             .await?;
         let Schema { names, settings, query_refusals, .. } = Schema::clone(previous.application.get_schema());

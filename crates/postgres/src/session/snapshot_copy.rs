@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 
 use super::SessionConfig;
 use super::catalog_watcher::LOCK_TIMEOUT_SQL;
-use super::link::SourceLink;
+use super::handle::SourceHandle;
 use super::progress::Progress;
 use super::schema_guard::SchemaGuard;
 use super::table_reader::{PageRange, TableReader, check_copied_tables, run_blocking};
@@ -37,7 +37,7 @@ const UNDEFINED_NAME_STATES: [&str; 3] = ["42P01", "42703", "3F000"];
 
 /// What the connections of a copy share.
 pub(super) struct SnapshotCopy<'a> {
-    pub link: &'a SourceLink,
+    pub handle: &'a SourceHandle,
     pub config: &'a SessionConfig,
     pub target: &'a Target,
     pub router: Arc<LoadRouter>,
@@ -128,12 +128,12 @@ impl SnapshotCopy<'_> {
         while let Some(rows) = reader.fetch_rows(connection).await? {
             let (row_count, staged_mapping, router) = (rows.len(), mapping.clone(), self.router.clone());
             let rows = run_blocking(move || StagedRows::build(staged_mapping, rows, &router, &codec)).await;
-            self.link.wait_until(|ingest| ingest.has_capacity()).await?;
+            self.handle.wait_until(|ingest| ingest.has_capacity()).await?;
             let row_count_max;
-            (row_count_max, codec) = self.link.call(|it| (it.get_fetch_row_count(), it.get_row_codec())).await?;
+            (row_count_max, codec) = self.handle.call(|it| (it.get_fetch_row_count(), it.get_row_codec())).await?;
             reader.limit_fetch(row_count_max);
-            self.link.send(move |ingest| ingest.stage_rows(&rows)).await?;
-            self.monitor.lock().await.observe_fetch(self.link, mapping, row_count).await?;
+            self.handle.send(move |ingest| ingest.stage_rows(&rows)).await?;
+            self.monitor.lock().await.observe_fetch(self.handle, mapping, row_count).await?;
             if reader.is_blocking_others(connection, &self.config.url).await? {
                 return Err(SourceError::LockRequested);
             }
@@ -146,10 +146,10 @@ impl SnapshotCopy<'_> {
 }
 
 impl CopyMonitor<'_> {
-    async fn observe_fetch(&mut self, link: &SourceLink, mapping: &TableMapping, row_count: usize) -> Result<()> {
+    async fn observe_fetch(&mut self, handle: &SourceHandle, mapping: &TableMapping, row_count: usize) -> Result<()> {
         self.progress.add_rows(&mapping.upstream.qualified_name, row_count);
         let remaining_time = self.progress.estimate_remaining_time();
-        link.send(move |ingest| ingest.set_remaining_snapshot_time(remaining_time)).await?;
+        handle.send(move |ingest| ingest.set_remaining_snapshot_time(remaining_time)).await?;
         // Otherwise a `GRANT` and an `ANALYZE` at any time during a long snapshot would discard it.
         self.guard.check_reverts(self.control).await?;
         let sql = format!(

@@ -64,7 +64,7 @@ pub(super) enum StreamStart {
 }
 
 #[derive(Default)]
-struct Batch {
+struct MessageBatch {
     /// Without keepalives.
     messages: Vec<Bytes>,
     events: Vec<Result<Event>>,
@@ -72,7 +72,7 @@ struct Batch {
     has_keepalive: bool,
 }
 
-impl Batch {
+impl MessageBatch {
     fn add_message(&mut self, message: Bytes, reader: &mut EventReader) {
         if message.first() == Some(&KEEPALIVE_TAG) {
             self.has_keepalive = true;
@@ -139,7 +139,7 @@ struct Stream<'a> {
     connection: &'a mut Connection,
     reader: EventReader,
     pacer: ReadPacer,
-    batch: Batch,
+    batch: MessageBatch,
     /// Ends the session once the previous batch is applied.
     receive_error: Option<SourceError>,
     /// 0 leaves the slot where it is.
@@ -230,7 +230,7 @@ impl Session<'_> {
         stream_lock: &Mutex<()>,
         start: StreamStart,
     ) -> Result<Infallible> {
-        let Self { link, config, control, replication, .. } = self;
+        let Self { handle, config, control, replication, .. } = self;
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
         let options = [
             ("proto_version", &*protocol_version),
@@ -253,9 +253,9 @@ impl Session<'_> {
 
         let mut stream = Stream {
             connection: replication,
-            reader: link.call(|ingest| ingest.create_event_reader()).await?,
+            reader: handle.call(|ingest| ingest.create_event_reader()).await?,
             pacer: ReadPacer::new(config.commit_interval, Instant::now()),
-            batch: Batch::default(),
+            batch: MessageBatch::default(),
             receive_error: None,
             confirmed_lsn: 0,
         };
@@ -269,26 +269,26 @@ impl Session<'_> {
             if !stream.batch.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
                 batch_at = now;
                 let is_behind = stream.batch.is_full();
-                let Batch { messages, events, .. } = std::mem::take(&mut stream.batch);
+                let MessageBatch { messages, events, .. } = std::mem::take(&mut stream.batch);
                 let apply_batch = async {
-                    let mut check = watcher.check_catalog(control, link, config).await?;
+                    let mut check = watcher.check_catalog(control, handle, config).await?;
                     let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
                     let hidden_xids = Vec::from_iter(committed_xids.filter(|&xid| !check.snapshot.has_ended(xid)));
                     if !hidden_xids.is_empty() {
                         wait_for_visibility(control, hidden_xids).await?;
                         // The first check could not see the catalog rows that those transactions have inserted.
-                        check = watcher.check_catalog(control, link, config).await?;
+                        check = watcher.check_catalog(control, handle, config).await?;
                     }
                     subtransactions.find_rollbacks(control, &messages, &mut check).await?;
-                    link.wait_until(|ingest| ingest.has_capacity()).await?;
+                    handle.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
                     let mut outcome =
-                        link.call(move |ingest| apply_step(ingest, |it| it.apply_events(events, check))).await??;
+                        handle.call(move |ingest| apply_step(ingest, |it| it.apply_events(events, check))).await??;
                     loop {
                         match outcome {
                             BatchOutcome::Suspended => {
-                                link.wait_until(|ingest| ingest.can_continue_batch()).await?;
-                                outcome = link.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
+                                handle.wait_until(|ingest| ingest.can_continue_batch()).await?;
+                                outcome = handle.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
                             }
                             BatchOutcome::Applied { needs_commit, converters } => {
                                 return Ok((needs_commit, converters));
@@ -305,7 +305,7 @@ impl Session<'_> {
             }
             if now >= feedback_at {
                 feedback_at = now + FEEDBACK_INTERVAL;
-                let feedback = link.call(|ingest| ingest.take_feedback()).await?;
+                let feedback = handle.call(|ingest| ingest.take_feedback()).await?;
                 // The slot has to keep the deleted catalog rows until the catalog is read again.
                 if !watcher.is_blocked {
                     stream.confirmed_lsn = feedback.confirmed_lsn.unwrap_or(0);
@@ -319,7 +319,7 @@ impl Session<'_> {
                 }
                 if let Some(time) = feedback.observation_time {
                     let flush_lsn = parse_lsn(&control.query_text(FLUSH_LSN_SQL).await?)?;
-                    link.call(move |ingest| ingest.add_observation(Observation { flush_lsn, time })).await?;
+                    handle.call(move |ingest| ingest.add_observation(Observation { flush_lsn, time })).await?;
                 }
             }
         }

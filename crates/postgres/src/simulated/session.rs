@@ -17,7 +17,7 @@ use crate::error::{Reload, Result, SourceError};
 use crate::event_reader::EventReader;
 use crate::mapping::Mapping;
 use crate::session::TableStates;
-use crate::session::continuity::{Upstream, check_continuity};
+use crate::session::continuity::{UpstreamObservation, check_continuity};
 use crate::setup::SlotName;
 use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, StagedRows, WalProof};
 use crate::tables::CatalogCheck;
@@ -162,7 +162,7 @@ impl Step<'_, '_> {
         let (compiled, resume_point) = (self.compile_sources(&sources), self.ingest.get_resume_point());
         let followed_server = self.ingest.get_followed_server();
         let switch_lsn = followed_server.and_then(|it| state.switch_lsns.get(&it.identity.timeline).copied());
-        let upstream = Upstream {
+        let upstream = UpstreamObservation {
             is_slot_synchronized: true,
             server: self.get_server(),
             flush_lsn: state.flush_lsn,

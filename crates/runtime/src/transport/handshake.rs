@@ -302,7 +302,7 @@ mod tests {
     /// Sends `PLAINTEXT` through a proxy, and returns whether the proxy could read it.
     async fn is_plaintext_visible(client_encryption: LinkEncryption, server_encryption: LinkEncryption) -> bool {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (mut upstream, server_stream) = connect_streams().await;
+        let (mut server_side, server_stream) = connect_streams().await;
         let run_client = async {
             let address = proxy.local_addr().unwrap().to_string();
             let mut connection =
@@ -319,7 +319,7 @@ mod tests {
         };
         let run_proxy = async {
             let (mut client_reader, mut client_writer) = proxy.accept().await.unwrap().0.into_split();
-            let (mut server_reader, mut server_writer) = upstream.split();
+            let (mut server_reader, mut server_writer) = server_side.split();
             let mut recorded = Vec::new();
             let forward_requests = async {
                 while let byte_count @ 1.. = client_reader.read_buf(&mut recorded).await.unwrap() {
@@ -396,11 +396,11 @@ mod tests {
     async fn deliver_no_altered_byte_of_an_encrypted_link() {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = proxy.local_addr().unwrap().to_string();
-        let (mut upstream, server_stream) = connect_streams().await;
+        let (mut server_side, server_stream) = connect_streams().await;
         let is_altering = std::cell::Cell::new(false);
         let run_proxy = async {
             let (mut client_reader, mut client_writer) = proxy.accept().await.unwrap().0.into_split();
-            let (mut server_reader, mut server_writer) = upstream.split();
+            let (mut server_reader, mut server_writer) = server_side.split();
             let forward_requests = async {
                 let mut buffer = [0; 4096];
                 while let Ok(byte_count @ 1..) = client_reader.read(&mut buffer).await {

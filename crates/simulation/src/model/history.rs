@@ -13,7 +13,7 @@ use std::time::Duration;
 use livejoin_data::{CLOCK_STREAM, ChangeReader, Row};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_protocol::reader::{Batch, FeedStart, ReaderResponse};
+use livejoin_protocol::reader::{FeedBatch, FeedStart, ReaderResponse};
 use livejoin_protocol::record::{Part, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{WriterRequest, WriterResponse};
 
@@ -39,7 +39,7 @@ pub struct Commit {
 
 /// What a record of a PostgreSQL source must show.
 #[derive(Clone)]
-pub struct UpstreamState {
+pub struct ExpectedRecord {
     /// The server's newest commit at the record's position.
     pub commit: Rc<UpstreamCommit>,
     /// Increases whenever the server is promoted or restored.
@@ -78,7 +78,7 @@ pub struct History {
     /// See `Server::divergence_lsns`.
     pub divergence_lsns: Vec<u64>,
     /// By the hash of a proposed record. A record without an entry shows the same state as its predecessor.
-    pub upstream_states: BTreeMap<u64, UpstreamState>,
+    pub upstream_states: BTreeMap<u64, ExpectedRecord>,
     /// The transaction at each position of the parts of `receipts`, by checksum.
     receipts: BTreeMap<u64, Vec<(u64, usize)>>,
     /// The changes in the parts of the clock, by checksum.
@@ -249,7 +249,7 @@ impl History {
             | Message::ReaderResponse(ReaderResponse::FeedOpened(
                 FeedStart::Restarted { state } | FeedStart::Diverged { state },
             )) => self.observe_commit(state.head, now),
-            Message::ReaderResponse(ReaderResponse::Batch(Batch { records: Some(range), .. })) => {
+            Message::ReaderResponse(ReaderResponse::Batch(FeedBatch { records: Some(range), .. })) => {
                 self.observe_commit(range.through, now);
             }
             _ => {}
@@ -358,7 +358,7 @@ impl History {
         &mut self,
         mut previous: CommitId,
         version: Version,
-        state: &UpstreamState,
+        state: &ExpectedRecord,
         ticks: &mut VecDeque<Tick>,
         deployment: Deployment,
     ) -> CommitId {

@@ -10,5 +10,5 @@ mod ticks;
 
 pub use application::{Deployment, Variant};
 pub use database::{Column, Database, Operation, Row, RowChange, Table, generate_transaction};
-pub use history::{History, RecordId, UpstreamState};
+pub use history::{ExpectedRecord, History, RecordId};
 pub use queries::{Query, ResultRow, View};

@@ -11,7 +11,7 @@ use super::pgoutput::WalSender;
 use super::server::{Server, Slot};
 use super::wal::POSTGRES_EPOCH_UNIX_US;
 use crate::config::choose_value;
-use crate::model::{Table, UpstreamState};
+use crate::model::{ExpectedRecord, Table};
 
 /// As much WAL as the source's own session writes before it creates a slot.
 const PADDING_BYTES: u64 = 1 << 20;
@@ -43,11 +43,11 @@ pub struct Client {
 
 impl Client {
     /// Returns what the record of this source that ends at `version` must show, if that may differ from its predecessor.
-    pub fn find_expected_state(&self, server: &Server, version: Version) -> Option<UpstreamState> {
+    pub fn find_expected_state(&self, server: &Server, version: Version) -> Option<ExpectedRecord> {
         let correspondence = self.correspondences.iter().rfind(|it| it.first_version <= version)?;
         let StreamOrigin { history_index, lsn_offset, is_snapshot } = correspondence.stream?;
         let commit = server.histories[history_index].find_commit_at(version.position - lsn_offset).clone();
-        Some(UpstreamState {
+        Some(ExpectedRecord {
             commit,
             history_index,
             lsn_offset,

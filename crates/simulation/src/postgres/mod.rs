@@ -21,7 +21,7 @@ pub use self::wal::{POSTGRES_EPOCH_UNIX_US, UpstreamCommit};
 use crate::cluster::{Cluster, Process};
 use crate::config::choose_value;
 use crate::faults::Fault;
-use crate::model::{Column, Deployment, History, Table, UpstreamState, Variant, generate_transaction};
+use crate::model::{Column, Deployment, ExpectedRecord, History, Table, Variant, generate_transaction};
 use crate::simulation::TICK_INTERVAL;
 
 /// A source and its connection.
@@ -42,7 +42,7 @@ impl SourceProcess {
         self.source.run_session(environment, &mut connection);
     }
 
-    pub(crate) fn find_expected_state(&self, server: &Server, version: Version) -> Option<UpstreamState> {
+    pub(crate) fn find_expected_state(&self, server: &Server, version: Version) -> Option<ExpectedRecord> {
         self.client.find_expected_state(server, version)
     }
 }

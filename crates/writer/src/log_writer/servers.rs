@@ -40,7 +40,7 @@ pub(super) struct Server {
     /// The record index and the batch index before which all batches have been sent on this link, or skipped.
     pub next_batch: (u64, usize),
     last_batch_id: u64,
-    pub unacknowledged_batches: Vec<Batch>,
+    pub unacknowledged_batches: Vec<StoreBatch>,
     /// Of the process that has acknowledged batches on this link.
     pub incarnation: Option<u64>,
     /// Whether the server has sent `PartsDropped` on this link.
@@ -60,7 +60,7 @@ struct Leadership {
 }
 
 /// A `StoreParts` request.
-pub(super) struct Batch {
+pub(super) struct StoreBatch {
     pub id: u64,
     pub record_index: u64,
     pub byte_count: usize,
@@ -189,7 +189,7 @@ impl Server {
         byte_count: usize,
     ) {
         self.last_batch_id += 1;
-        self.unacknowledged_batches.push(Batch { id: self.last_batch_id, record_index, byte_count });
+        self.unacknowledged_batches.push(StoreBatch { id: self.last_batch_id, record_index, byte_count });
         self.send_request(environment, WriterRequest::StoreParts { epoch, batch_id: self.last_batch_id, batches });
     }
 

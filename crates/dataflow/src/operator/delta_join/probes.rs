@@ -14,11 +14,11 @@ use crate::operator::row_table::RowTable;
 use crate::operator::{Buffers, CircuitInput};
 use crate::tuple::{RowChange, prefetch_sources};
 
-type Batch<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
+type ProbeBuffer<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
 
 /// The keys of changed right rows.
 #[derive(Default)]
-pub(crate) struct RightProbes<'a>(Batch<(&'a RowTable, &'a MultiIndex, u32)>);
+pub(crate) struct RightProbes<'a>(ProbeBuffer<(&'a RowTable, &'a MultiIndex, u32)>);
 
 impl<'a> RightProbes<'a> {
     #[inline]
@@ -29,7 +29,7 @@ impl<'a> RightProbes<'a> {
     /// Starts loading the first left row of each key.
     pub fn prefetch_left_rows(&self) {
         self.0.iter().for_each(|(_, index, hash)| index.prefetch_list(*hash));
-        let mut slots = Batch::new();
+        let mut slots = ProbeBuffer::new();
         for (rows, index, hash) in &self.0 {
             if let Some(slot) = index.get_first(*hash) {
                 index.get_links().prefetch(slot);
@@ -45,9 +45,9 @@ impl<'a> RightProbes<'a> {
 #[derive(Default)]
 pub(crate) struct LeftProbes<'a> {
     /// With the likely slot of the row.
-    changes: Batch<(&'a DeltaJoin, &'a RowChange, Slot)>,
+    changes: ProbeBuffer<(&'a DeltaJoin, &'a RowChange, Slot)>,
     /// The keys that the changes start to watch.
-    lists: Batch<(&'a MultiIndex, u32)>,
+    lists: ProbeBuffer<(&'a MultiIndex, u32)>,
     right_keys: KeyProbes<'a>,
 }
 

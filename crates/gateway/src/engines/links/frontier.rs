@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use livejoin_data::PartitionId;
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::view::{Batch, BatchPart, Lane, ViewRequest};
+use livejoin_protocol::view::{BatchPart, Lane, ViewBatch, ViewRequest};
 use rustc_hash::FxHashMap;
 
 use crate::ConnectionId;
@@ -98,7 +98,7 @@ impl LinkFrontier {
     }
 
     /// Adds the connections whose wait is over to `woken_connections`. Returns whether the frontier has changed.
-    pub(super) fn finish_batch(&mut self, batch: &Batch, woken_connections: &mut Vec<ConnectionId>) -> bool {
+    pub(super) fn finish_batch(&mut self, batch: &ViewBatch, woken_connections: &mut Vec<ConnectionId>) -> bool {
         let has_advanced = self.frontier.replace(batch.frontier) != Some(batch.frontier);
         self.is_streaming = batch.is_streaming;
         self.batch_count += 1;

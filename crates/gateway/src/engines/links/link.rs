@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::view::{Batch, ViewId, ViewRequest};
+use livejoin_protocol::view::{ViewBatch, ViewId, ViewRequest};
 
 use super::frontier::LinkFrontier;
 use super::open_views::OpenViews;
@@ -21,7 +21,7 @@ pub(super) struct LogVersion {
     pub version: Version,
 }
 
-pub struct Link {
+pub struct EngineLink {
     pub frontier: LinkFrontier,
     pub views: OpenViews,
     pub standbys: LinkStandbys,
@@ -40,7 +40,7 @@ pub struct Link {
     verified_version: Option<LogVersion>,
 }
 
-impl Link {
+impl EngineLink {
     pub(super) fn open(environment: &mut dyn Environment, address: &Address) -> Self {
         let id = environment.open_link(address);
         let now = environment.get_time();
@@ -112,7 +112,7 @@ impl Link {
     }
 
     /// Must follow the events of `batch`. Adds the connections whose wait is over to `woken_connections`.
-    pub fn finish_batch(&mut self, batch: &Batch, now: Instant, woken_connections: &mut Vec<ConnectionId>) {
+    pub fn finish_batch(&mut self, batch: &ViewBatch, now: Instant, woken_connections: &mut Vec<ConnectionId>) {
         self.health.record_message(now);
         self.progress.record_log_contact(batch.is_following_log, now);
         if self.frontier.finish_batch(batch, woken_connections) {

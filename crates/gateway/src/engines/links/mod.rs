@@ -6,7 +6,7 @@ mod link;
 mod open_views;
 mod progress;
 mod queue;
-mod router;
+mod selector;
 mod spread;
 mod standbys;
 
@@ -24,13 +24,13 @@ use slotmap::SlotMap;
 
 pub use self::frontier::Scope;
 use self::frontier::Waiter;
-pub use self::link::Link;
+pub use self::link::EngineLink;
 use self::link::LogVersion;
 pub use self::open_views::{SlowTransfer, WithheldView};
 use self::progress::LAG_TIMEOUT;
 pub use self::queue::QueuedFetch;
-pub use self::router::Health;
-use self::router::Router;
+use self::selector::EngineSelector;
+pub use self::selector::Health;
 use super::LinkKey;
 use crate::catalog::ViewSpec;
 use crate::{ConnectionId, GatewayMetrics};
@@ -89,8 +89,8 @@ pub(super) enum CloseCause {
 }
 
 pub struct LinkSet {
-    pub router: Router,
-    links: SlotMap<LinkKey, Link>,
+    pub selector: EngineSelector,
+    links: SlotMap<LinkKey, EngineLink>,
     keys_by_id: FxHashMap<LinkId, LinkKey>,
     /// Spreads the gateways' spare links over the engines.
     seed: u64,
@@ -105,15 +105,15 @@ pub struct LinkSet {
 }
 
 impl Index<LinkKey> for LinkSet {
-    type Output = Link;
+    type Output = EngineLink;
 
-    fn index(&self, key: LinkKey) -> &Link {
+    fn index(&self, key: LinkKey) -> &EngineLink {
         &self.links[key]
     }
 }
 
 impl IndexMut<LinkKey> for LinkSet {
-    fn index_mut(&mut self, key: LinkKey) -> &mut Link {
+    fn index_mut(&mut self, key: LinkKey) -> &mut EngineLink {
         &mut self.links[key]
     }
 }
@@ -121,7 +121,7 @@ impl IndexMut<LinkKey> for LinkSet {
 impl LinkSet {
     pub(super) fn new(metrics: GatewayMetrics, seed: u64) -> Self {
         Self {
-            router: Router::default(),
+            selector: EngineSelector::default(),
             links: SlotMap::default(),
             keys_by_id: FxHashMap::default(),
             seed,
@@ -145,21 +145,21 @@ impl LinkSet {
         self.links.keys().collect()
     }
 
-    pub(super) fn iter_links(&self) -> impl ExactSizeIterator<Item = &Link> {
+    pub(super) fn iter_links(&self) -> impl ExactSizeIterator<Item = &EngineLink> {
         self.links.values()
     }
 
-    pub(super) fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+    pub(super) fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut EngineLink> {
         self.links.values_mut()
     }
 
     pub(super) fn get_engine_health(&self, key: LinkKey) -> Health {
-        self.router.get_health(self.links[key].get_address())
+        self.selector.get_health(self.links[key].get_address())
     }
 
     /// Returns the route of `view`, unless it has none or that is the engine of `key`.
     pub(super) fn find_other_route(&mut self, view: &ViewSpec, key: LinkKey) -> Option<Address> {
-        self.router.get_route(view).filter(|route| *route != self.links[key].get_address()).cloned()
+        self.selector.get_route(view).filter(|route| *route != self.links[key].get_address()).cloned()
     }
 
     pub(super) fn get_highest_frontier(&self) -> Option<Version> {
@@ -183,13 +183,14 @@ impl LinkSet {
     }
 
     pub fn get_engine_contact(&self, now: Instant) -> EngineContact {
-        let is_answering =
-            |link: &Link| link.frontier.has_batch() && link.get_health().get_status(now) == LinkStatus::Responsive;
+        let is_answering = |link: &EngineLink| {
+            link.frontier.has_batch() && link.get_health().get_status(now) == LinkStatus::Responsive
+        };
         if self.is_log_followed(now) {
             EngineContact::Following
         } else if !self.links.values().any(is_answering) {
             EngineContact::Unreachable
-        } else if self.router.has_down_engine() || !self.links.values().all(is_answering) {
+        } else if self.selector.has_down_engine() || !self.links.values().all(is_answering) {
             EngineContact::SomeWithoutLog
         } else {
             EngineContact::AllWithoutLog
@@ -197,10 +198,10 @@ impl LinkSet {
     }
 
     pub(super) fn describe_links(&self) -> serde_json::Value {
-        let describe_link = |link: &Link| {
+        let describe_link = |link: &EngineLink| {
             json!({
                 "address": link.get_address(),
-                "health": self.router.get_health(link.get_address()),
+                "health": self.selector.get_health(link.get_address()),
                 "frontier": link.frontier.get_complete_version(),
                 "exception_count": link.frontier.get_exception_count(),
                 "view_count": link.views.get_count(),
@@ -225,7 +226,7 @@ impl LinkSet {
     pub fn handle_availability_report(&mut self, id: LinkId, report: AvailabilityReport) {
         let Some(key) = self.find_key(id) else { return };
         self.links[key].refuses_standbys = report.refuses_standbys;
-        self.router.set_report(self.links[key].get_address(), report);
+        self.selector.set_report(self.links[key].get_address(), report);
     }
 
     /// Lets the link carry requests, after the gateway has accepted its context.
@@ -273,10 +274,10 @@ impl LinkSet {
     /// Prefers the engines that follow the log and send their heartbeats. `turn` increases by one per call.
     pub fn send_probe(&self, environment: &mut dyn Environment, probe: u64, turn: usize) {
         let now = environment.get_time();
-        let is_responsive = |link: &&Link| {
+        let is_responsive = |link: &&EngineLink| {
             link.progress.is_following_log() && link.get_health().get_silence(now) < 2 * HEARTBEAT_INTERVAL
         };
-        let mut links: Vec<&Link> = self.links.values().filter(|link| link.has_context()).collect();
+        let mut links: Vec<&EngineLink> = self.links.values().filter(|link| link.has_context()).collect();
         if links.iter().any(is_responsive) {
             links.retain(is_responsive);
         }
@@ -294,7 +295,7 @@ impl LinkSet {
         if let Some((key, _)) = self.links.iter().find(|(_, link)| link.get_address() == address) {
             return key;
         }
-        let key = self.links.insert(Link::open(environment, address));
+        let key = self.links.insert(EngineLink::open(environment, address));
         let id = self.links[key].get_id();
         self.keys_by_id.insert(id, key);
         if let Some(LogVersion { log_tag, version: Version { timeline, .. } }) = self.highest_version {
@@ -316,7 +317,7 @@ impl LinkSet {
         let link = self.links.remove(key).expect("the link exists");
         assert!(link.is_unused(), "the link to {} still has views", link.get_address());
         self.keys_by_id.remove(&link.get_id());
-        self.router.remove_report(link.get_address());
+        self.selector.remove_report(link.get_address());
         let version = link.frontier.get_complete_version().max(link.get_context_version());
         if let (Some(highest), Some(version)) = (self.highest_version, version) {
             self.record_version(highest.log_tag, version);
@@ -328,7 +329,7 @@ impl LinkSet {
     }
 
     fn set_health(&mut self, address: &Address, health: Health, failed_at: Instant) {
-        let previous_health = self.router.set_health(address, health, failed_at);
+        let previous_health = self.selector.set_health(address, health, failed_at);
         if health != previous_health {
             tracing::info!(engine = address, ?health, ?previous_health, "engine health changed");
             self.metrics.engine_failures.inc_by((previous_health == Health::Healthy).into());
@@ -373,7 +374,7 @@ impl LinkSet {
             self.set_health(&address, Health::Stalled, now);
         } else if is_overdue || is_lagging {
             self.set_health(&address, Health::Lagging, now);
-        } else if let Some(failed_at) = self.router.get_failure_time(&address) {
+        } else if let Some(failed_at) = self.selector.get_failure_time(&address) {
             if link.frontier.has_batch() {
                 let health = if now >= failed_at + RECOVERY_PERIOD { Health::Healthy } else { Health::Recovering };
                 self.set_health(&address, health, failed_at);
@@ -405,7 +406,7 @@ impl LinkSet {
 
     /// The links also bring the reports that tell when those engines can serve the partitions.
     fn lease_spread_partitions(&mut self, environment: &mut dyn Environment) {
-        for (partition, address) in self.router.list_leases() {
+        for (partition, address) in self.selector.list_leases() {
             let key = self.get_or_open_link(environment, &address);
             let link = &mut self.links[key];
             link.record_use(environment.get_time());
@@ -423,16 +424,16 @@ impl LinkSet {
     fn open_spare_links(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
         let is_linked = |address: &Address| self.links.values().any(|link| link.get_address() == address);
-        let failures = self.router.list_failures(now, is_linked).into_iter();
+        let failures = self.selector.list_failures(now, is_linked).into_iter();
         let mut addresses: Vec<Address> = failures
             .filter_map(|(address, failed_at)| (now >= failed_at + RECONNECT_DELAY).then_some(address))
             .collect();
-        let members = self.router.get_members();
+        let members = self.selector.get_members();
         let first_index = self.seed as usize % members.len().max(1);
         let untried_addresses = (members[first_index..].iter().chain(&members[..first_index]))
             .filter(|member| member.state != MemberState::Draining)
             .map(|member| &member.address)
-            .filter(|address| !is_linked(address) && self.router.get_health(address) == Health::Healthy);
+            .filter(|address| !is_linked(address) && self.selector.get_health(address) == Health::Healthy);
         addresses.extend(untried_addresses.take(LINK_COUNT_MIN.saturating_sub(self.count_working_links())).cloned());
         for address in addresses {
             self.get_or_open_link(environment, &address);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::view::{
-    Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, Promotion, ResetReason,
+    EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, Promotion, ResetReason, ViewBatch,
     ViewEvent, ViewId, ViewRequest, ViewResponse,
 };
 use livejoin_sql::Query;
@@ -55,7 +55,7 @@ impl View {
 }
 
 #[derive(Default)]
-pub struct Link {
+pub struct MockLink {
     pub engine_index: usize,
     pub opened_at: Duration,
     pub requests: Vec<ViewRequest>,
@@ -95,7 +95,7 @@ impl Engine {
     }
 }
 
-impl Link {
+impl MockLink {
     pub fn new(engine_index: usize, opened_at: Duration) -> Self {
         Self { engine_index, opened_at, ..Self::default() }
     }
@@ -150,7 +150,7 @@ impl Link {
         &mut self,
         engine: &Engine,
         log: &mut Log,
-        upstream: super::Upstream,
+        upstream: super::UpstreamScenario,
         now: Instant,
     ) -> Vec<ViewResponse> {
         self.read_requests(log, now);
@@ -186,7 +186,7 @@ impl Link {
             // Streams for one advance after each request, so that tests pass through both states.
             self.is_streaming = reached_count > 0;
             (self.sent_at, self.exceptions) = (Some(now), exceptions.clone());
-            responses.push(ViewResponse::Batch(Batch {
+            responses.push(ViewResponse::Batch(ViewBatch {
                 part_count: 0,
                 previous: self.frontier.replace(frontier),
                 events: std::mem::take(&mut self.events),

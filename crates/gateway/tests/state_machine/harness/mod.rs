@@ -17,12 +17,12 @@ use livejoin_gateway::{
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{UpstreamState, WriterStatus};
 use livejoin_protocol::client::ClientMessage;
-use livejoin_protocol::view::{Batch, EndCause, ViewResponse};
+use livejoin_protocol::view::{EndCause, ViewBatch, ViewResponse};
 use livejoin_protocol::{Address, Message};
 use serde_json::json;
 
 use self::client::{Client, Subscription};
-use self::engine::{Engine, Link};
+use self::engine::{Engine, MockLink};
 pub use self::log::{LIST_COUNT, Log, QUERIES, Row, Table};
 
 const SECRET: &[u8] = b"a secret of at least thirty-two bytes";
@@ -32,7 +32,7 @@ pub struct Network {
     started_at: Instant,
     pub elapsed: Duration,
     pub suspended_duration: Duration,
-    pub links: BTreeMap<LinkId, Link>,
+    pub links: BTreeMap<LinkId, MockLink>,
     link_count: u64,
     /// Whether bytes of an incomplete message keep arriving on every link.
     pub is_receiving: bool,
@@ -55,7 +55,7 @@ impl Environment for Network {
 
     fn open_link(&mut self, address: &Address) -> LinkId {
         self.link_count += 1;
-        self.links.insert(LinkId(self.link_count), Link::new(address.parse().unwrap(), self.elapsed));
+        self.links.insert(LinkId(self.link_count), MockLink::new(address.parse().unwrap(), self.elapsed));
         LinkId(self.link_count)
     }
 
@@ -120,7 +120,7 @@ impl ClientTransport for Transport {
 
 /// What the writer attests.
 #[derive(Clone, Copy)]
-pub enum Upstream {
+pub enum UpstreamScenario {
     Reached,
     BehindByMs(u32),
     /// The writer has a commit that the log has not committed.
@@ -129,7 +129,7 @@ pub enum Upstream {
     NoWriter,
 }
 
-impl Upstream {
+impl UpstreamScenario {
     fn get_writer_status(self) -> Option<WriterStatus> {
         let upstream = match self {
             Self::Reached | Self::Uncommitted => UpstreamState::Reached,
@@ -152,14 +152,14 @@ impl Upstream {
     }
 }
 
-type BatchEditor = Box<dyn FnMut(&mut Batch) -> bool>;
+type BatchEditor = Box<dyn FnMut(&mut ViewBatch) -> bool>;
 
 pub struct Cluster {
     pub gateway: Gateway<Transport>,
     pub metrics: GatewayMetrics,
     pub network: Network,
     pub log: Log,
-    pub upstream: Upstream,
+    pub upstream: UpstreamScenario,
     pub engines: Vec<Engine>,
     pub clients: Vec<Client>,
     pub members: Vec<Member>,
@@ -204,7 +204,7 @@ impl Cluster {
                 handshake_round_trip: Duration::ZERO,
             },
             log: Log::new(1),
-            upstream: Upstream::Reached,
+            upstream: UpstreamScenario::Reached,
             engines: (0..ENGINE_COUNT).map(|_| Engine::default()).collect(),
             clients: Vec::new(),
             members: (0..ENGINE_COUNT).map(create_member).collect(),
@@ -298,11 +298,11 @@ impl Cluster {
     }
 
     pub fn count_views(&self, engine_index: usize) -> usize {
-        self.network.links.values().filter(|link| link.engine_index == engine_index).map(Link::get_view_count).sum()
+        self.network.links.values().filter(|link| link.engine_index == engine_index).map(MockLink::get_view_count).sum()
     }
 
     pub fn count_all_views(&self) -> usize {
-        self.network.links.values().map(Link::get_view_count).sum()
+        self.network.links.values().map(MockLink::get_view_count).sum()
     }
 
     /// Runs until a one-shot query has its outcome.

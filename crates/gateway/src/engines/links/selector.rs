@@ -47,7 +47,7 @@ struct RouteKey {
 }
 
 #[derive(Default)]
-pub struct Router {
+pub struct EngineSelector {
     /// That of the gateway.
     zone: String,
     placement: Placement,
@@ -66,7 +66,7 @@ pub struct Router {
     have_routes_changed: bool,
 }
 
-impl Router {
+impl EngineSelector {
     pub fn set_zone(&mut self, zone: String) {
         self.zone = zone;
         self.invalidate_routes();
@@ -296,8 +296,8 @@ mod tests {
         is_waiting: false,
     };
 
-    /// Returns a router for three engines, and their addresses: the two replicas of `PARTITION`, then the other engine.
-    fn create_router() -> (Router, [Address; 3]) {
+    /// Returns a selector for three engines, and their addresses: the two replicas of `PARTITION`, then the other engine.
+    fn create_selector() -> (EngineSelector, [Address; 3]) {
         let create_member = |name: &str| Member {
             name: name.into(),
             zone: format!("zone-{name}"),
@@ -305,63 +305,63 @@ mod tests {
             address: name.into(),
             state: MemberState::Ready,
         };
-        let (mut router, members) = (Router::default(), ["a", "b", "c"].map(create_member));
-        router.set_members(&members, Instant::now());
-        let replicas: Vec<_> = router.placement.get_replicas(PARTITION).cloned().collect();
+        let (mut selector, members) = (EngineSelector::default(), ["a", "b", "c"].map(create_member));
+        selector.set_members(&members, Instant::now());
+        let replicas: Vec<_> = selector.placement.get_replicas(PARTITION).cloned().collect();
         let mut addresses = replicas.iter().chain(members.iter().filter(|it| !replicas.contains(it)));
-        (router, [(); 3].map(|()| addresses.next().unwrap().address.clone()))
+        (selector, [(); 3].map(|()| addresses.next().unwrap().address.clone()))
     }
 
     #[test]
     fn leave_a_lagging_engine_for_a_busy_one_only_once_it_has_stalled() {
-        let (mut router, [first, second, _]) = create_router();
+        let (mut selector, [first, second, _]) = create_selector();
         let partitions = BTreeMap::from([(PARTITION, Availability::Current)]);
         let routes =
             [(Health::Lagging, false), (Health::Lagging, true), (Health::Stalled, true)].map(|(health, is_busy)| {
-                router.set_health(&first, health, Instant::now());
-                router.set_report(
+                selector.set_health(&first, health, Instant::now());
+                selector.set_report(
                     &second,
                     AvailabilityReport { partitions: partitions.clone(), is_busy, ..Default::default() },
                 );
-                router.get_route(&VIEW).unwrap().clone()
+                selector.get_route(&VIEW).unwrap().clone()
             });
         assert_eq!(routes, [second.clone(), first, second]);
     }
 
-    fn report_availability(router: &mut Router, address: &Address, availability: Availability) {
+    fn report_availability(selector: &mut EngineSelector, address: &Address, availability: Availability) {
         let partitions = [(PARTITION, availability)].into();
-        router.set_report(address, AvailabilityReport { partitions, ..AvailabilityReport::default() });
+        selector.set_report(address, AvailabilityReport { partitions, ..AvailabilityReport::default() });
     }
 
     #[test]
     fn prefer_the_replica_in_the_zone_of_the_gateway_while_it_is_healthy() {
-        let (mut router, [first, second, other]) = create_router();
-        router.set_zone(format!("zone-{other}"));
-        assert_eq!(router.get_route(&VIEW), Some(&first));
-        router.set_zone(format!("zone-{second}"));
-        assert_eq!(router.get_route(&VIEW), Some(&second));
-        assert_eq!(router.get_standby_route(&VIEW), Some(&first));
-        router.set_health(&second, Health::Lagging, Instant::now());
-        assert_eq!(router.get_route(&VIEW), Some(&first));
+        let (mut selector, [first, second, other]) = create_selector();
+        selector.set_zone(format!("zone-{other}"));
+        assert_eq!(selector.get_route(&VIEW), Some(&first));
+        selector.set_zone(format!("zone-{second}"));
+        assert_eq!(selector.get_route(&VIEW), Some(&second));
+        assert_eq!(selector.get_standby_route(&VIEW), Some(&first));
+        selector.set_health(&second, Health::Lagging, Instant::now());
+        assert_eq!(selector.get_route(&VIEW), Some(&first));
     }
 
     #[test]
     fn move_only_the_views_of_a_query_whose_table_is_unavailable() {
-        let (mut router, [first, second, _]) = create_router();
+        let (mut selector, [first, second, _]) = create_selector();
         let other_view = ViewSpec { query_fingerprint: 2, ..VIEW.clone() };
         let partitions = [(PARTITION, Availability::Current)].into();
         let queries = [(VIEW.query_fingerprint, Availability::Unavailable)].into();
-        router.set_report(&first, AvailabilityReport { partitions, queries, ..AvailabilityReport::default() });
-        assert_eq!(router.get_route(&VIEW), Some(&second));
-        assert_eq!(router.get_route(&other_view), Some(&first));
-        report_availability(&mut router, &first, Availability::Current);
-        assert_eq!(router.get_route(&VIEW), Some(&first));
+        selector.set_report(&first, AvailabilityReport { partitions, queries, ..AvailabilityReport::default() });
+        assert_eq!(selector.get_route(&VIEW), Some(&second));
+        assert_eq!(selector.get_route(&other_view), Some(&first));
+        report_availability(&mut selector, &first, Availability::Current);
+        assert_eq!(selector.get_route(&VIEW), Some(&first));
     }
 
     #[test]
     fn leave_the_first_choice_only_for_a_current_engine() {
         use Availability::{Current, Delayed, Unavailable};
-        let (mut router, addresses) = create_router();
+        let (mut selector, addresses) = create_selector();
         for (step, (engine_index, availability, expected_index)) in [
             (1, Delayed, 0),
             (0, Delayed, 0),
@@ -375,24 +375,24 @@ mod tests {
         .into_iter()
         .enumerate()
         {
-            report_availability(&mut router, &addresses[engine_index], availability);
-            assert_eq!(router.get_route(&VIEW), Some(&addresses[expected_index]), "step {step}");
+            report_availability(&mut selector, &addresses[engine_index], availability);
+            assert_eq!(selector.get_route(&VIEW), Some(&addresses[expected_index]), "step {step}");
         }
     }
 
     #[test]
     fn wait_for_the_former_replica_when_an_isolation_ends_with_a_partial_member_list() {
-        let ((mut router, [replica, _, other]), now) = (create_router(), Instant::now());
-        router.set_health(&replica, Health::Down, now);
-        let members: Vec<_> = router.get_members().iter().filter(|member| member.address == other).cloned().collect();
-        router.set_members(&members, now);
-        router.set_health(&other, Health::Recovering, now);
-        report_availability(&mut router, &other, Availability::Unavailable);
-        assert_eq!(router.get_route(&VIEW), None);
-        assert!(router.list_failures(now, |_| false).contains(&(replica.clone(), now)));
+        let ((mut selector, [replica, _, other]), now) = (create_selector(), Instant::now());
+        selector.set_health(&replica, Health::Down, now);
+        let members: Vec<_> = selector.get_members().iter().filter(|member| member.address == other).cloned().collect();
+        selector.set_members(&members, now);
+        selector.set_health(&other, Health::Recovering, now);
+        report_availability(&mut selector, &other, Availability::Unavailable);
+        assert_eq!(selector.get_route(&VIEW), None);
+        assert!(selector.list_failures(now, |_| false).contains(&(replica.clone(), now)));
 
-        report_availability(&mut router, &replica, Availability::Current);
-        router.set_health(&replica, Health::Recovering, now);
-        assert_eq!(router.get_route(&VIEW), Some(&replica));
+        report_availability(&mut selector, &replica, Availability::Current);
+        selector.set_health(&replica, Health::Recovering, now);
+        assert_eq!(selector.get_route(&VIEW), Some(&replica));
     }
 }

@@ -9,18 +9,18 @@ use crate::source::{Ingest, Source};
 
 const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-pub(super) struct SourceLink {
-    pub handle: RemoteHandle<Source>,
+pub(super) struct SourceHandle {
+    pub remote: RemoteHandle<Source>,
     pub generation: u64,
 }
 
-impl SourceLink {
+impl SourceHandle {
     pub async fn call<T: Send + 'static>(
         &self,
         function: impl FnOnce(&mut Ingest<'_>) -> T + Send + 'static,
     ) -> Result<T> {
         let generation = self.generation;
-        let call = self.handle.call(move |source, environment| {
+        let call = self.remote.call(move |source, environment| {
             source.get_ingest(environment, generation).map(|mut ingest| function(&mut ingest))
         });
         call.await.ok().flatten().ok_or(SourceError::Deactivated)
@@ -29,7 +29,7 @@ impl SourceLink {
     /// Queues `function` without waiting for it. The next `call` runs after it, and fails if it was refused.
     pub async fn send(&self, function: impl FnOnce(&mut Ingest<'_>) + Send + 'static) -> Result<()> {
         let generation = self.generation;
-        let sent = self.handle.send(move |source, environment| {
+        let sent = self.remote.send(move |source, environment| {
             if let Some(mut ingest) = source.get_ingest(environment, generation) {
                 function(&mut ingest);
             }
