@@ -9,6 +9,7 @@ use std::path::Path;
 
 use futures_util::{SinkExt, StreamExt};
 use livejoin_test_postgres::TestPostgres;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -164,6 +165,30 @@ async fn follow_a_rewind_and_a_gateway_crash_with_two_workers() {
     assert!(report["rewound_commit_count"].as_u64() > Some(0));
     assert!(report["faults"][0]["reset_count"].as_u64() > Some(0));
     assert!(report["faults"][1]["recovery_ms"]["count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn write_the_series_during_the_run_and_end_the_window_on_a_signal() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "bench --scale=0.001 --history-scale=0 --warmup=0 --worker-count=2 --duration=3600 \
+                     --report=report.json --series=series.jsonl";
+    let mut process = create_command(directory.path(), arguments).stdout(std::process::Stdio::null()).spawn().unwrap();
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap_or_default();
+    while read_file("series.jsonl").lines().count() < 2 {
+        assert!(process.try_wait().unwrap().is_none(), "the benchmark ended before its second line");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), Signal::USR1).unwrap();
+    process.wait().await.unwrap();
+
+    let report: Value = serde_json::from_str(&read_file("report.json")).unwrap();
+    assert_eq!([&report["error_messages"], &report["subscription_count"]], [&json!([]), &json!(2_000)]);
+    assert_eq!(report["duration_s"], report["series"].as_array().unwrap().len());
+    let commits_per_s = report["commits_per_s"].as_f64().unwrap();
+    assert!((20.0..180.0).contains(&commits_per_s), "{commits_per_s} commits/s instead of about 60");
+    let line: Value = serde_json::from_str(read_file("series.jsonl").lines().nth(1).unwrap()).unwrap();
+    assert_eq!(line["ack_latency_ms"], report["series"][1]["ack_latency_ms"]);
+    assert!(line["checks"]["verified_result_count"].as_u64() > Some(0));
 }
 
 #[tokio::test]

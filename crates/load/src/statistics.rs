@@ -220,6 +220,9 @@ define_mergeable! {
     SecondStatistics {
         latency: Histogram<1>,
         ack_latency: Histogram<1>,
+        read_latency_max: Maximum,
+        end_to_end_latency_max: Maximum,
+        first_result_latency_max: Maximum,
         disconnect_count: u64,
         reset_count: u64,
     }
@@ -361,7 +364,8 @@ impl Recorder {
         }
         let latency_us = time_us.saturating_sub(scheduled_time_us);
         self.statistics.first_result_latency.record_value(latency_us);
-        if let Some((_, phase)) = self.get_periods(time_us) {
+        if let Some((second, phase)) = self.get_periods(time_us) {
+            second.first_result_latency_max.merge(&Maximum(latency_us));
             phase.first_result_latency.record_value(latency_us);
         }
         if latency_us > DISRUPTION_THRESHOLD_US {

@@ -11,6 +11,7 @@ use tokio::net::tcp::OwnedWriteHalf;
 
 use super::link::{Progress, WorkerMessage, read_worker_message};
 use super::options::BenchOptions;
+use super::series::SeriesWriter;
 use crate::statistics::{Merge, Statistics};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -21,6 +22,9 @@ pub struct Workers {
     writers: Vec<OwnedWriteHalf>,
     messages: SelectAll<LocalBoxStream<'static, (usize, anyhow::Result<WorkerMessage>)>>,
     progress: Vec<Progress>,
+    /// The workers that have reached the next barrier, or have reported.
+    arrived_count: usize,
+    pub series: Option<SeriesWriter>,
     /// The workers from this index on drive the tenant of a variant.
     first_tenant_index: usize,
     statistics: MergedStatistics,
@@ -68,9 +72,23 @@ impl Workers {
             writers,
             messages,
             progress: vec![Progress::default(); worker_count],
+            arrived_count: 0,
+            series: None,
             first_tenant_index: options.get_worker_count(),
             statistics: MergedStatistics::default(),
         })
+    }
+
+    /// Makes the workers end the window after `duration_s`.
+    pub async fn shorten_window(&mut self, duration_s: u32) -> std::io::Result<()> {
+        self.send_line(&duration_s.to_string()).await
+    }
+
+    async fn send_line(&mut self, text: &str) -> std::io::Result<()> {
+        for writer in &mut self.writers {
+            writer.write_all(format!("{text}\n").as_bytes()).await?;
+        }
+        Ok(())
     }
 
     /// Waits until every worker has reached the next barrier, runs `action`, then releases them.
@@ -81,9 +99,7 @@ impl Workers {
     ) -> anyhow::Result<T> {
         self.wait_for_all(show_progress).await?;
         let output = action.await?;
-        for writer in &mut self.writers {
-            writer.write_all(b"\n").await?;
-        }
+        self.send_line("").await?;
         Ok(output)
     }
 
@@ -95,26 +111,29 @@ impl Workers {
         Ok(std::mem::take(&mut self.statistics))
     }
 
-    /// Waits for one barrier message or report from every worker.
+    /// Waits for one barrier message or report from every worker. Cancellation loses no message.
     async fn wait_for_all(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<()> {
-        let mut arrived_count = 0;
-        while arrived_count < self.writers.len() {
+        while self.arrived_count < self.writers.len() {
             let (index, message) = self.messages.next().await.context("no worker is connected")?;
             match message.with_context(|| format!("lost worker {index}"))? {
                 WorkerMessage::Progress(progress) => {
-                    self.progress[index] = progress;
+                    self.progress[index] = *progress;
+                    if let Some(series) = &mut self.series {
+                        series.add_progress(&self.progress, index).context("cannot write --series")?;
+                    }
                     show_progress(&self.progress);
                 }
-                WorkerMessage::BarrierReached => arrived_count += 1,
+                WorkerMessage::BarrierReached => self.arrived_count += 1,
                 WorkerMessage::Report(report) => {
                     let MergedStatistics { statistics, tenant_statistics } = &mut self.statistics;
                     if index < self.first_tenant_index { statistics } else { tenant_statistics }.merge(&report);
-                    arrived_count += 1;
+                    self.arrived_count += 1;
                 }
                 WorkerMessage::Failed(message) => bail!("worker {index}: {message}"),
                 WorkerMessage::Hello { .. } => bail!("worker {index} sent a second hello"),
             }
         }
+        self.arrived_count = 0;
         Ok(())
     }
 }

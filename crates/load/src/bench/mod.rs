@@ -14,11 +14,15 @@ mod postgres;
 mod report;
 mod resources;
 mod restarts;
+mod series;
 mod summary;
 mod tenant_report;
 mod worker;
 
+use std::cell::Cell;
+use std::fs::File;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
@@ -44,6 +48,10 @@ use postgres::{PostgresReport, PostgresRun};
 use report::{Measurements, Report};
 use resources::ResourceSamples;
 use restarts::Restarter;
+use series::SeriesWriter;
+
+/// The time in which all workers learn of an early end of the window.
+const EARLY_END_DELAY: Duration = Duration::from_secs(3);
 
 /// Runs the benchmark, or one of its workers. Fails if a check fails or the rate is not met.
 ///
@@ -105,8 +113,7 @@ async fn run_coordinator(
     database: Option<&Database>,
 ) -> anyhow::Result<()> {
     // Created first, so that an unwritable path does not cost a whole run.
-    let create_file = |path| std::fs::File::create(path).with_context(|| format!("cannot create --report {path:?}"));
-    let report_file = options.report.as_ref().map(create_file).transpose()?;
+    let report_file = create_output_file("--report", options.report.as_deref())?;
     let report = Report::new(options, measure_cluster(options, access, database).await?);
     if let Some(file) = report_file {
         serde_json::to_writer_pretty(std::io::BufWriter::new(file), &report)?;
@@ -116,11 +123,17 @@ async fn run_coordinator(
     Ok(())
 }
 
+fn create_output_file(option_name: &str, path: Option<&Path>) -> anyhow::Result<Option<File>> {
+    path.map(|path| File::create(path).with_context(|| format!("cannot create {option_name} {path:?}"))).transpose()
+}
+
 async fn measure_cluster(
     options: &BenchOptions,
     access: &ClusterAccess,
     database: Option<&Database>,
 ) -> anyhow::Result<Measurements> {
+    let series_file = create_output_file("--series", options.series.as_deref())?;
+    let mut early_end_requests = signal(SignalKind::user_defined1())?;
     let manifest = Manifest::read_file(&access.manifest_path)?;
     injector::validate_node_selectors(&options.faults, &manifest)?;
     let (primary, http) = (PrimaryClient::new(access.read_endpoints()?)?, create_http_client()?);
@@ -151,6 +164,8 @@ async fn measure_cluster(
 
     let start_time = Instant::now() + options.get_timing().warmup;
     let start_unix_time = UNIX_EPOCH.elapsed()? + options.get_timing().warmup;
+    workers.series = series_file.map(|file| SeriesWriter::new(file, start_unix_time));
+    let duration_s = Cell::new(options.duration);
     let bar = create_progress_bar("Measuring", options.duration as usize)?;
     let show_progress = |progress: &[Progress]| {
         let sum = |get_count: fn(&Progress) -> u64| progress.iter().map(get_count).sum::<u64>();
@@ -158,7 +173,7 @@ async fn measure_cluster(
         bar.set_position(start_time.elapsed().as_secs().min(options.duration.into()));
         bar.set_message(format!(
             "{commit_count} commits, {delivery_count} deliveries, {} wrong",
-            sum(|entry| entry.wrong_result_count)
+            sum(|entry| entry.checks.wrong_result_count)
         ));
     };
     let injector = Injector {
@@ -176,15 +191,22 @@ async fn measure_cluster(
             let drain = postgres.drain_backlog(load_position, || drop(paused_sources));
             backlog = Some(workers.pass_barrier(&show_progress, drain).await?);
         }
+        tokio::select! {
+            statistics = workers.collect_statistics(&show_progress) => return statistics,
+            _ = early_end_requests.recv() => {}
+        }
+        let earliest_end_time = options.faults.iter().map(Fault::get_end_time).fold(start_time.elapsed(), Ord::max);
+        duration_s.set(options.duration.min((earliest_end_time + EARLY_END_DELAY).as_secs() as u32));
+        workers.shorten_window(duration_s.get()).await?;
         workers.collect_statistics(&show_progress).await
     };
     let mut series = Vec::new();
-    let sample_postgres = postgres.as_ref().map(|it| it.collect_samples(start_time, options.duration, &mut series));
+    let sample_postgres = postgres.as_ref().map(|it| it.collect_samples(start_time, &duration_s, &mut series));
     let (MergedStatistics { statistics, tenant_statistics }, _, injected_faults, resources) = tokio::try_join!(
         collect_statistics,
         async { OptionFuture::from(sample_postgres).await.transpose() },
         injector.inject_faults(&options.faults, start_time),
-        async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, options.duration).await) },
+        async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, &duration_s).await) },
     )?;
     bar.finish_and_clear();
     Ok(Measurements {
@@ -200,6 +222,7 @@ async fn measure_cluster(
         load_time,
         open_time,
         start_unix_time,
+        duration_s: duration_s.get(),
     })
 }
 

@@ -31,7 +31,7 @@ pub enum Upstream {
 #[derive(Clone, Debug, clap::Args)]
 #[command(args_override_self = true)]
 pub struct BenchOptions {
-    /// The length of the measured window
+    /// The length of the measured window. SIGUSR1 ends it early, though after the last --fault
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub duration: u32,
     /// The length of the unmeasured load before the window
@@ -40,6 +40,9 @@ pub struct BenchOptions {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Write one JSON line per second to this file during the run, with latencies and the counts of failed checks
+    #[arg(long, value_name = "FILE")]
+    pub series: Option<PathBuf>,
     /// Inject a fault, such as 20s:kill:engine. Repeatable
     #[arg(long = "fault", value_name = "TIME:ACTION", long_help = super::fault::SYNTAX_HELP)]
     pub faults: Vec<Fault>,

@@ -1,5 +1,6 @@
 //! The coordinator's steps with `--upstream postgres`, and their report.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -61,12 +62,12 @@ impl<'a> PostgresRun<'a> {
     pub async fn collect_samples(
         &self,
         start_time: Instant,
-        second_count: u32,
+        second_count: &Cell<u32>,
         samples: &mut Vec<PostgresSample>,
     ) -> anyhow::Result<()> {
         let mut monitor = PostgresMonitor::new()?;
         let mut client = Some(self.database.address.connect_client().await?);
-        for second in 0..=second_count {
+        for second in (0..).take_while(|second| *second <= second_count.get()) {
             sleep_until(start_time + Duration::from_secs(second.into())).await;
             if client.as_ref().is_none_or(Client::is_closed) {
                 client = self.database.address.connect_client().await.ok();
@@ -85,7 +86,7 @@ impl<'a> PostgresRun<'a> {
         let end_lsn = emit_marker(&self.client).await?;
         let start_time = Instant::now();
         resume_sources();
-        let mut samples = Vec::new();
+        let (mut samples, unlimited_count) = (Vec::new(), Cell::new(u32::MAX));
         let mut reconnect_s = 0.0;
         let drain = async {
             self.primary.wait_for_position(start_lsn + 1).await?;
@@ -94,7 +95,7 @@ impl<'a> PostgresRun<'a> {
         };
         tokio::select! {
             result = drain => result?,
-            result = self.collect_samples(start_time, u32::MAX, &mut samples) => result?,
+            result = self.collect_samples(start_time, &unlimited_count, &mut samples) => result?,
         }
         Ok(BacklogReport {
             wal_bytes: end_lsn - start_lsn,

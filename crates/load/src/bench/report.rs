@@ -12,6 +12,7 @@ use super::manifest::Node;
 use super::options::BenchOptions;
 use super::postgres::PostgresReport;
 use super::resources::{ResourceSamples, Usage};
+use super::series::{SecondEvents, summarize_second};
 use super::tenant_report::TenantReport;
 use crate::statistics::{CheckCounts, DISRUPTION_THRESHOLD_US, Percentiles, SecondStatistics, Statistics};
 use crate::workload::Schema;
@@ -32,6 +33,8 @@ pub struct Measurements {
     pub load_time: Duration,
     pub open_time: Duration,
     pub start_unix_time: Duration,
+    /// Below `BenchOptions::duration` if the window ended early.
+    pub duration_s: u32,
 }
 
 /// `docs/bench.md` describes each field.
@@ -111,15 +114,6 @@ pub struct Incident {
 }
 
 #[derive(Serialize)]
-pub struct SecondEvents {
-    pub time_s: usize,
-    pub latency_ms: Percentiles,
-    pub ack_latency_ms: Percentiles,
-    pub disconnect_count: u64,
-    pub reset_count: u64,
-}
-
-#[derive(Serialize)]
 pub struct SecondReport {
     #[serde(flatten)]
     pub events: SecondEvents,
@@ -128,6 +122,8 @@ pub struct SecondReport {
     pub buffered_bytes: u64,
     pub primary_memory_bytes: u64,
     pub disk_bytes: u64,
+    pub cross_zone_bytes_per_s: f64,
+    pub standby_view_share: Option<f64>,
 }
 
 fn is_service_node(node: &Node) -> bool {
@@ -145,7 +141,9 @@ impl Report {
             load_time,
             open_time,
             start_unix_time,
+            duration_s,
         } = measurements;
+        let options = &BenchOptions { duration: duration_s, ..options.clone() };
         let (counts, service_usage) = (&statistics.workload, resources.summarize_usage(is_service_node));
         let per_second = |count: u64| count as f64 / f64::from(options.duration);
         let summarize_node =
@@ -297,17 +295,6 @@ fn find_incidents(seconds: &[SecondStatistics]) -> Vec<Incident> {
     incidents
 }
 
-fn summarize_second(seconds: &[SecondStatistics], time_s: usize) -> SecondEvents {
-    let second = seconds.get(time_s).cloned().unwrap_or_default();
-    SecondEvents {
-        time_s,
-        latency_ms: second.latency.compute_percentiles(),
-        ack_latency_ms: second.ack_latency.compute_percentiles(),
-        disconnect_count: second.disconnect_count,
-        reset_count: second.reset_count,
-    }
-}
-
 fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> Vec<SecondReport> {
     let primary_usages = resources.sum_by_second(|node| !is_service_node(node));
     let usages = resources.sum_by_second(is_service_node).into_iter().enumerate();
@@ -318,6 +305,8 @@ fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> V
         buffered_bytes: usage.buffered_bytes,
         primary_memory_bytes: primary_usages[time_s].memory_bytes,
         disk_bytes: usage.disk_bytes,
+        cross_zone_bytes_per_s: usage.cross_zone_bytes_per_s + primary_usages[time_s].cross_zone_bytes_per_s,
+        standby_view_share: usage.get_standby_view_share(),
     });
     reports.collect()
 }

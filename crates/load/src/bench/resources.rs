@@ -1,5 +1,6 @@
 //! CPU time, memory and disk use of the nodes, sampled once per second from their `/metrics`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -38,6 +39,10 @@ pub struct Usage {
 }
 
 impl Usage {
+    pub fn get_standby_view_share(&self) -> Option<f64> {
+        (self.view_count > 0).then(|| self.standby_view_count as f64 / self.view_count as f64)
+    }
+
     pub fn add_usage(self, other: Self) -> Self {
         Self {
             cores: self.cores + other.cores,
@@ -76,10 +81,15 @@ pub struct ResourceSamples {
 
 impl ResourceSamples {
     /// Samples `nodes` from `start_time` for `second_count` seconds.
-    pub async fn collect(http: &reqwest::Client, nodes: Vec<Node>, start_time: Instant, second_count: u32) -> Self {
+    pub async fn collect(
+        http: &reqwest::Client,
+        nodes: Vec<Node>,
+        start_time: Instant,
+        second_count: &Cell<u32>,
+    ) -> Self {
         let (mut seconds, mut failed_scrape_counts) = (Vec::new(), BTreeMap::new());
         let mut previous_counters: Vec<Option<Counters>> = vec![None; nodes.len()];
-        for second in 0..=second_count {
+        for second in (0..).take_while(|second| *second <= second_count.get()) {
             sleep_until(start_time + Duration::from_secs(second.into())).await;
             let samples = join_all(nodes.iter().map(|node| fetch_sample(http, node))).await;
             let usages =
@@ -135,8 +145,8 @@ impl ResourceSamples {
     /// Returns the lowest share of the gateways' views with a standby, in the samples taken before `end_time`.
     pub fn find_standby_view_share(&self, end_time: Duration) -> Option<f64> {
         let samples = (1..).map(Duration::from_secs).zip(self.sum_by_second(|_| true));
-        let samples = samples.filter(|(time, usage)| *time < end_time && usage.view_count > 0);
-        samples.map(|(_, usage)| usage.standby_view_count as f64 / usage.view_count as f64).reduce(f64::min)
+        let samples = samples.filter(|(time, _)| *time < end_time);
+        samples.filter_map(|(_, usage)| usage.get_standby_view_share()).reduce(f64::min)
     }
 }
 

@@ -7,19 +7,19 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::{join_all, select_all, try_join_all};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, SetOnce};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::{Progress, WorkerMessage};
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
 use crate::postgres::CommitConnection;
 use crate::session::{LoadTarget, PrimaryClient, SessionHandle, load_shard};
-use crate::statistics::{Merge, Statistics};
+use crate::statistics::{Merge, SecondStatistics, Statistics};
 use crate::workload::{Plan, Shard};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,6 +30,8 @@ struct Worker<'a> {
     index: usize,
     writer: Mutex<OwnedWriteHalf>,
     barrier_release: Notify,
+    window_start_time: Cell<Option<Instant>>,
+    shortened_duration: SetOnce<Duration>,
     loaded_team_count: Cell<u64>,
     open_tab_count: Cell<u64>,
     sessions: RefCell<Vec<SessionHandle>>,
@@ -50,6 +52,8 @@ pub async fn run_worker(
         index,
         writer: writer.into(),
         barrier_release: Notify::new(),
+        window_start_time: Cell::new(None),
+        shortened_duration: SetOnce::new(),
         loaded_team_count: Cell::new(0),
         open_tab_count: Cell::new(0),
         sessions: RefCell::default(),
@@ -71,7 +75,7 @@ pub async fn run_worker(
     let result: std::io::Result<()> = tokio::select! {
         result = run_and_report => result,
         result = worker.send_progress() => result,
-        result = worker.receive_releases(reader) => result,
+        result = worker.receive_lines(reader) => result,
     };
     ensure!(worker.has_reported.get(), "worker {index} lost its coordinator: {:?}", result.err());
     Ok(())
@@ -95,25 +99,35 @@ impl Worker<'_> {
     }
 
     async fn send_progress(&self) -> std::io::Result<()> {
+        let mut sent_second_count = 0;
         loop {
             let (loaded_team_count, open_tab_count) = (self.loaded_team_count.get(), self.open_tab_count.get());
-            let mut progress = Progress { loaded_team_count, open_tab_count, ..Progress::default() };
+            let ended_second_count = self.window_start_time.get().map_or(0, |time| time.elapsed().as_secs() as usize);
+            let new_seconds = vec![SecondStatistics::default(); ended_second_count - sent_second_count];
+            let mut progress =
+                Progress { loaded_team_count, open_tab_count, ended_second_count, new_seconds, ..Progress::default() };
             for session in self.sessions.borrow().iter() {
                 session.read_statistics(|statistics| {
                     progress.commit_count += statistics.workload.commit_count;
                     progress.delivery_count += statistics.workload.delivery_count;
-                    progress.wrong_result_count += statistics.checks.wrong_result_count;
+                    progress.checks.merge(&statistics.checks);
+                    let seconds = statistics.seconds.iter().skip(sent_second_count);
+                    progress.new_seconds.iter_mut().zip(seconds).for_each(|(sum, second)| sum.merge(second));
                 });
             }
-            self.send_message(&WorkerMessage::Progress(progress)).await?;
+            sent_second_count = ended_second_count;
+            self.send_message(&WorkerMessage::Progress(progress.into())).await?;
             sleep(PROGRESS_INTERVAL).await;
         }
     }
 
-    async fn receive_releases(&self, mut reader: OwnedReadHalf) -> std::io::Result<()> {
+    async fn receive_lines(&self, reader: OwnedReadHalf) -> std::io::Result<()> {
+        let mut lines = BufReader::new(reader).lines();
         loop {
-            reader.read_u8().await?;
-            self.barrier_release.notify_one();
+            match lines.next_line().await?.ok_or(std::io::ErrorKind::UnexpectedEof)?.parse() {
+                Ok(duration_s) => drop(self.shortened_duration.set(Duration::from_secs(duration_s))),
+                Err(_) => self.barrier_release.notify_one(),
+            }
         }
     }
 
@@ -197,8 +211,12 @@ impl Worker<'_> {
         let timing = self.options.get_timing();
         let measure_resources = async {
             sleep(timing.warmup).await;
-            let start_cpu_us = read_cpu_time_us();
-            sleep(timing.duration).await;
+            let (start_time, start_cpu_us) = (Instant::now(), read_cpu_time_us());
+            self.window_start_time.set(Some(start_time));
+            if let Ok(&duration) = tokio::time::timeout(timing.duration, self.shortened_duration.wait()).await {
+                sessions.iter().for_each(|session| session.set_window_duration(duration));
+                sleep_until(start_time + duration).await;
+            }
             statistics.final_counts.generator_cpu_us = read_cpu_time_us() - start_cpu_us;
             statistics.final_counts.generator_memory_bytes = read_resident_bytes().unwrap_or(0);
         };

@@ -276,9 +276,11 @@ impl Checker {
         self.record_recovery(key);
     }
 
+    /// Leaves the counts of the checks, which progress messages continue to report.
     pub fn take_statistics(&mut self) -> Statistics {
         self.record_unexplained_denials();
-        let mut statistics = std::mem::take(&mut self.recorder.statistics);
+        let remainder = Statistics { checks: self.recorder.statistics.checks.clone(), ..Statistics::default() };
+        let mut statistics = std::mem::replace(&mut self.recorder.statistics, remainder);
         statistics.final_counts.view_count = self.views.get_view_count() as u64;
         self.streams.add_final_counts(self.recorder.schedule.end_us, &mut statistics.final_counts);
         statistics

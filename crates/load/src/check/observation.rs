@@ -221,6 +221,8 @@ impl Checker {
                     phase.unchanged_query_latency_max.merge(&Maximum(end_to_end_latency_us));
                 }
                 second.latency.record_value(latency_us);
+                second.read_latency_max.merge(&Maximum(read_latency_us));
+                second.end_to_end_latency_max.merge(&Maximum(end_to_end_latency_us));
                 phase.latency.record_value(read_latency_us);
                 let latencies = get_or_extend(&mut phase.latency_max_by_path, self.engine_indexes[history.team]);
                 get_or_extend(latencies, subscription.gateway_index).merge(&Maximum(read_latency_us));

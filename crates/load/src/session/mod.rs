@@ -194,6 +194,7 @@ impl SessionHandle {
             self.wait_for_next_tick(origin_us).await;
             let Session { checker, commits, viewers, .. } = &mut *self.borrow_session();
             let now_us = self.clock.get_time_us();
+            let end_us = checker.recorder.schedule.end_us;
             let limit_us = now_us.min(end_us) - origin_us;
             let is_caught_up = commits.generate_transactions(checker, origin_us, limit_us, now_us);
             self.writer_wakeup.notify_one();
@@ -218,6 +219,12 @@ impl SessionHandle {
                 return;
             }
         }
+    }
+
+    /// Changes the length of the window that `generate_load` has started.
+    pub fn set_window_duration(&self, duration: Duration) {
+        let schedule = &mut self.borrow_session().checker.recorder.schedule;
+        schedule.end_us = schedule.start_us + duration.as_micros() as u64;
     }
 
     /// Serves the sockets that are ready, then blocks the thread until the next multiple of `TICK_INTERVAL` after
