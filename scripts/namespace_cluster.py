@@ -34,12 +34,14 @@ def fetch_text(url: str) -> str | None:
         return None
 
 
-def wait_until(condition: Callable[[], bool], description: str, timeout_s: float = 120) -> None:
+def wait_until(
+    condition: Callable[[], bool], description: str, timeout_s: float = 120, interval_s: float = 0.05
+) -> None:
     deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout of {timeout_s} s while waiting until {description}")
-        time.sleep(0.05)
+        time.sleep(interval_s)
 
 
 def create_bridge() -> None:
