@@ -1,0 +1,42 @@
+# The harder target on separate machines
+
+## Questions
+
+Both were written before any machine was started.
+
+**A. Does the peak with all rows, in three zones, keep its limits through faults and an upgrade?** The steps are a silent engine machine (2 s), a
+reconnect of all tabs, an upgrade of every node to another build (2 s), a deploy that reads a further column (2 s), and a lossy and then a lost zone (tabs 10 s, commits 2 s).
+It also gives the bytes between zones and `standby_view_share`.
+
+One 32-core machine cannot answer it. Its 125 GiB and its disk hold the full rates only with `--history-scale 0`, which is 22% of the rows, and the service and
+the generator then take 27 of its cores. So a takeover has no spare core and no cold disk, and a zone has been frozen only at scale 0.2.
+
+**B. What does the PostgreSQL path hold when the database has a machine of its own?** On one machine, PostgreSQL's backends, its walsender, the source, the log
+and the generator share cores and one disk, so a rate there does not show which of them is the limit.
+
+**Twice the peak gets no machines.** One machine has not shown that it should hold.
+
+## Size
+
+A machine of a cluster has at most 8 cores, 4 GiB per core and 24 GiB of disk. One thread in user space carries its traffic, so each gets a core for that.
+The figures per role are from [the earlier runs](peak-load.md).
+
+| Role | Need | Machines | Cores |
+| --- | --- | --- | ---: |
+| Log servers | 115 GiB of disk in the steady state. Six would be at 19 of 24 GiB, and three filled up after 4 minutes | 9 x 3 cores | 27 |
+| Primaries | Each holds all 161M rows: 24 to 26 GiB | 2 x 8 cores | 16 |
+| Engines | The release's 6.6 cores, doubled by standbys, at under 0.6 each so that two zones carry all: 24 engines. 90 GB of rows must fit 8 machines | 12 x 4 cores | 48 |
+| Gateways | Two zones hold 400,000 tabs at 16,384 each, with room for a drain: 42. At most 29,000 tabs per machine then, since 40,000 collapsed its network in a reconnect | 21 x 3 cores | 63 |
+| Generator | 40 workers, 12 cores, 20,000 tabs per machine, and a coordinator | 21 x 3 cores | 63 |
+| **A** | About 45 minutes, of which the bulk load takes 4 to 9 | 65 | 217 |
+| **B** | PostgreSQL; the service; at most one more for the generator. About 15 minutes | 2 or 3 x 8 cores | 24 |
+
+A is one run, so the steps that may collapse come last. All steps were first rehearsed in network namespaces.
+
+## What the generator lacked
+
+| Gap | Change |
+| --- | --- |
+| The report came only at the end, so one lost worker lost every figure, and no step could wait for the one before it | `--series FILE` writes each second during the run |
+| The window's length had to be chosen before a bulk load of unknown length | SIGUSR1 ends the window, and the final checks still run |
+| A step without a scheduled time had no slowest delivery from the commit's arrival | Each second has its maxima, its standby share and its bytes between zones |
