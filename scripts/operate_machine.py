@@ -53,7 +53,7 @@ def start_nodes(local_nodes: list[Node], arguments: argparse.Namespace) -> None:
     for node in local_nodes:
         port_offset = int(node.http_url.rsplit(":", 1)[1]) % 1000 // 10 * 10
         directory = arguments.app if node.role == "primary" else arguments.directory / node.name
-        command = [REPOSITORY / "scripts/start-node", *node.name.rsplit("-", 1), node.machine, directory]
+        command = [str(REPOSITORY / "scripts/start-node"), *node.name.rsplit("-", 1), node.machine, str(directory)]
         if node.role == "gateway":
             command.append(f"--public-host={node.machine}:{7400 + port_offset}")
         variables = {"LIVEJOIN_BINARY": str(binary), "LIVEJOIN_ZONE": node.zone, "PORT_OFFSET": str(port_offset)}
