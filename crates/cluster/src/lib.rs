@@ -11,7 +11,7 @@ mod node;
 mod placement;
 mod role;
 
-pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY, ROUND_TRIP_TIME_MAX};
+pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY};
 pub use loaded_partitions::LoadedPartitions;
 pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;

@@ -4,16 +4,12 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Environment, LinkId};
+use livejoin_protocol::timing::{FIRST_MESSAGE_TIMEOUT, ROUND_TRIP_TIME_MAX, VIEW_LINK_EXPIRY_TIMEOUT};
 
-/// The longest round trip of a usable link. The timeouts of all links are derived from it.
-pub const ROUND_TRIP_TIME_MAX: Duration = Duration::from_secs(1);
+use crate::{Environment, LinkId};
 
 /// The time between a failure of a link and the next attempt to connect.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-
-/// The first message on a link arrives after five round trips.
-const HANDSHAKE_TIMEOUT: Duration = ROUND_TRIP_TIME_MAX.saturating_mul(5);
 
 /// What the owner of a link expects from its peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,10 +34,10 @@ impl LinkKind {
     /// Returns the silence after which a link in `state` is `LinkStatus::Expired`.
     fn get_expiry_timeout(self, state: LinkState) -> Duration {
         match (self, state) {
-            (_, LinkState::Handshaking) => HANDSHAKE_TIMEOUT,
+            (_, LinkState::Handshaking) => FIRST_MESSAGE_TIMEOUT,
             (Self::Requests, _) => 2 * ROUND_TRIP_TIME_MAX,
             (Self::LogFeed, _) | (Self::ViewFeed, LinkState::Connecting) => ROUND_TRIP_TIME_MAX,
-            (Self::ViewFeed, LinkState::Established) => 4 * ROUND_TRIP_TIME_MAX,
+            (Self::ViewFeed, LinkState::Established) => VIEW_LINK_EXPIRY_TIMEOUT,
         }
     }
 }

@@ -13,9 +13,10 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::{PendingProbes, ProbeRelay, WriterStatus};
 use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
+use livejoin_protocol::timing::VIEW_HEARTBEAT_INTERVAL;
 use livejoin_protocol::view::{
-    AvailabilityReport, BatchPart, EndCause, Fetch, HEARTBEAT_INTERVAL, LogContext, ResultChange, ViewBatch, ViewEvent,
-    ViewId, ViewResponse,
+    AvailabilityReport, BatchPart, EndCause, Fetch, LogContext, ResultChange, ViewBatch, ViewEvent, ViewId,
+    ViewResponse,
 };
 use rustc_hash::FxHashMap;
 
@@ -248,7 +249,7 @@ impl GatewayLink {
     }
 
     fn is_batch_due(&self, now: Instant) -> bool {
-        self.is_batch_urgent || self.sent_at.is_none_or(|sent_at| sent_at + HEARTBEAT_INTERVAL <= now)
+        self.is_batch_urgent || self.sent_at.is_none_or(|sent_at| sent_at + VIEW_HEARTBEAT_INTERVAL <= now)
     }
 }
 
@@ -515,7 +516,7 @@ impl Gateways {
             batch_count += 1;
         }
         let oldest_batch = self.links.values().filter_map(|link| link.sent_at).min();
-        let heartbeat_at = oldest_batch.map(|sent_at| sent_at + HEARTBEAT_INTERVAL);
+        let heartbeat_at = oldest_batch.map(|sent_at| sent_at + VIEW_HEARTBEAT_INTERVAL);
         (batch_count, if has_releasable_events { Some(now) } else { heartbeat_at })
     }
 }

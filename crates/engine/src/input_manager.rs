@@ -8,24 +8,21 @@
 //! all of them while it is isolated. So an engine that has served views defers these loads, and runs a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use livejoin_data::{InputId, PartitionId, Schema};
 use livejoin_dataflow::Dataflow;
+use livejoin_protocol::timing::{DEFERRED_LOAD_DELAY, INPUT_LEASE};
 use livejoin_reader::{InputSource, LogReader, Priority};
 use livejoin_sql::Application;
 use rustc_hash::FxHashSet;
 
 use crate::ownership::Ownership;
 
-/// An input that is not owned is released once it has had no plan for this long. A restarting engine is back sooner.
-const LEASE_DURATION: Duration = Duration::from_secs(30);
 /// Bounds the time that one poll spends freeing rows.
 const RELEASE_COUNT_MAX: usize = 16;
 /// The number of inputs that are reloaded at a time after a deploy has added columns to them.
 const RELOAD_COUNT_MAX: usize = 4;
-/// An engine that has served views starts to load new partitions after this time, which exceeds a failover.
-const DEFERRED_LOAD_DELAY: Duration = Duration::from_secs(5);
 /// The number of deferred inputs that start to load at a time, once no other load is active.
 const DEFERRED_LOAD_COUNT_MAX: usize = 4;
 
@@ -201,7 +198,7 @@ impl InputManager {
     }
 
     /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard. An input for which
-    /// `is_awaited` holds stays, since a fetch whose loads outlast `LEASE_DURATION` would otherwise restart them for ever.
+    /// `is_awaited` holds stays, since a fetch whose loads outlast `INPUT_LEASE` would otherwise restart them for ever.
     pub fn release_expired_inputs(
         &mut self,
         reader: &mut LogReader,
@@ -242,7 +239,7 @@ impl InputManager {
 
     fn extend_lease(&mut self, input: InputId, now: Instant) {
         self.record_change(input);
-        self.leases.insert(input, now + LEASE_DURATION);
-        self.expirations.push_back((input, now + LEASE_DURATION));
+        self.leases.insert(input, now + INPUT_LEASE);
+        self.expirations.push_back((input, now + INPUT_LEASE));
     }
 }

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use livejoin_protocol::timing::{DELIVERY_LIMIT, scale_duration};
+
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The engine is behind if it lacks a record that a log server had reported this many samples ago.
@@ -16,8 +18,7 @@ pub(crate) const OVERDUE_PLAN_COUNT_MAX: usize = 32;
 
 const BUSY_DURATION_MAX: Duration = Duration::from_secs(5);
 
-/// Half of the limit on a delivery.
-const LOST_DURATION_MAX: Duration = Duration::from_secs(1);
+const LOST_DURATION_MAX: Duration = scale_duration(DELIVERY_LIMIT, 1, 2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LoadLevel {

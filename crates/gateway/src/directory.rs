@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{GatewayMember, Member, MemberState, Placement};
 use livejoin_data::PartitionId;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::RouteEntry;
+use livejoin_protocol::timing::STALENESS_THRESHOLD;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Further tabs of a partition are spread over all gateways. This bounds a partition's share of its home's load, and the

@@ -10,11 +10,7 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{Attestation, UpstreamState, WriterStatus};
 use livejoin_protocol::client::StaleCause;
-use livejoin_protocol::view::HEARTBEAT_INTERVAL;
-
-/// A subscription that lags by this much is suspended, in time for the others to stay below `STALENESS_THRESHOLD`.
-/// A stale connection is current again below it. It exceeds the sum of the probe intervals on the path.
-pub(crate) const LAG_THRESHOLD: Duration = Duration::from_millis(1500);
+use livejoin_protocol::timing::VIEW_HEARTBEAT_INTERVAL;
 
 /// A guard grants no new access at a version that may lack a commit of this age. It exceeds a failover of any node.
 pub(crate) const GUARD_AGE_MAX: Duration = Duration::from_secs(30);
@@ -93,7 +89,7 @@ impl Freshness {
 
     /// Returns why engines that follow the log are behind.
     pub fn find_stale_cause(&self, now: Instant) -> StaleCause {
-        let status = self.writer_status.filter(|(_, received_at)| now < *received_at + 2 * HEARTBEAT_INTERVAL);
+        let status = self.writer_status.filter(|(_, received_at)| now < *received_at + 2 * VIEW_HEARTBEAT_INTERVAL);
         match status.map(|(status, _)| status.upstream) {
             None => StaleCause::NoWriter,
             Some(UpstreamState::Disconnected) => StaleCause::UpstreamDisconnected,

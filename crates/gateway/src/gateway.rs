@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, GatewayMember, LinkId, Member, MemoryPool, Node, Priority};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
-use livejoin_protocol::attestation::{PROBE_INTERVAL, STALENESS_THRESHOLD};
 use livejoin_protocol::client::{QueryRequest, ServerMessage, error_code};
+use livejoin_protocol::timing::{LAG_THRESHOLD, PROBE_INTERVAL, STALENESS_THRESHOLD};
 use livejoin_protocol::view::{LogContext, ViewRequest, ViewResponse};
 use livejoin_sql::Application;
 use serde_json::json;
@@ -19,7 +19,7 @@ use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPa
 use crate::directory::Directory;
 use crate::drain::Drain;
 use crate::engines::Engines;
-use crate::freshness::{Freshness, LAG_THRESHOLD};
+use crate::freshness::Freshness;
 use crate::isolation::Isolation;
 use crate::log_succession::{ConfiguredLog, LogSuccession};
 use crate::merge::MergeCache;

@@ -4,12 +4,11 @@
 //! this one keeps its clients and still answers from the engines' last version. The same holds while the other gateways
 //! report that they share the outage.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use livejoin_protocol::timing::ISOLATION_TIMEOUT;
 
 use crate::engines::{EngineContact, Engines};
-
-/// Exceeds an election in the log, and the restart of an only engine.
-const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(crate) struct Isolation {

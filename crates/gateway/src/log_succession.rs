@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
+use livejoin_protocol::timing::{FIRST_MESSAGE_TIMEOUT, ROUND_TRIP_TIME_MAX};
 use livejoin_protocol::view::LogContext;
 
 /// How long a `ConfiguredLog` holds.
@@ -17,7 +18,7 @@ const CHECK_VALIDITY_PERIOD: Duration = Duration::from_millis(1500);
 
 /// For this long after a context of another log, checks are repeated. It exceeds the time until the next context of a
 /// refused engine, which takes five round trips.
-const RECHECK_PERIOD: Duration = Duration::from_secs(6);
+const RECHECK_PERIOD: Duration = FIRST_MESSAGE_TIMEOUT.saturating_add(ROUND_TRIP_TIME_MAX);
 
 /// Another check starts once the last one has this age.
 const RECHECK_DELAY: Duration = Duration::from_millis(300);

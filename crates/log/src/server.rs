@@ -9,13 +9,14 @@ use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::replication::{CopyOutcome, ReplicationMessage};
+use livejoin_protocol::timing::CONSENSUS_TICK_INTERVAL;
 use livejoin_protocol::versioning::{ProtocolVersion, read_application_version};
 use livejoin_protocol::writer::WriterResponse;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::consensus::{
-    CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, RecordLog, Recovery, TICK_INTERVAL, Waiter,
+    CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, RecordLog, Recovery, Waiter,
     answer_report_request,
 };
 use crate::replica::LogReplica;
@@ -553,7 +554,7 @@ impl Node for LogServer {
         // One tick at most, so that a pause of this process does not look like silence of the others.
         let is_tick = self.next_tick_at.is_none_or(|time| time <= now);
         self.next_tick_at.take_if(|_| is_tick);
-        let next_tick_at = *self.next_tick_at.get_or_insert(now + TICK_INTERVAL);
+        let next_tick_at = *self.next_tick_at.get_or_insert(now + CONSENSUS_TICK_INTERVAL);
         if self.failure.is_some() {
             return next_tick_at;
         }

@@ -8,16 +8,9 @@
 //! relay's clock, and any delay, pause or loss can only make a version seem older. An attestation never moves a frontier.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
-
-/// A connection that is further behind the upstream than this is stale.
-pub const STALENESS_THRESHOLD: Duration = Duration::from_secs(2);
-
-/// A node sends at most one probe per interval, however many it receives.
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The probes of one minute. Beyond it, a link's oldest probe is dropped, since no decision depends on a higher age.
 const PENDING_PROBE_COUNT_MAX: usize = 600;

@@ -13,6 +13,7 @@ pub mod part_batch;
 pub mod reader;
 pub mod record;
 pub mod replication;
+pub mod timing;
 pub mod versioning;
 pub mod view;
 pub mod writer;

@@ -14,9 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::attestation::{Attestation, WriterStatus};
 use crate::record::{LogId, LogIdentity, LogState, Part, PartId, RecordBody, RecordPoint};
 
-/// A server sends a `ReaderResponse::Batch` at least this often on every link on which it has received a request.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-
 pub const RETENTION_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

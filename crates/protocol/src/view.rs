@@ -8,7 +8,6 @@
 //! changes until a [`Promotion`], which continues the view's events without a fetch.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use livejoin_data::PartitionId;
@@ -18,9 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::attestation::{Attestation, WriterStatus};
 use crate::change::ChangeBody;
 pub use crate::change::ResultChange;
-
-/// An engine sends a `ViewResponse::Batch` at least this often on every link, once it has sent `Context`.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// See [`AvailabilityReport::partition_loads`].
 pub const PARTITION_LOAD_MAX: usize = 8;

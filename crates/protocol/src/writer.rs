@@ -15,13 +15,6 @@ use crate::attestation::{Attestation, WriterStatus};
 use crate::part_batch::PartBatch;
 use crate::record::{LogId, LogIdentity, LogState, Record, RecordPoint};
 
-/// The active writer sends `Heartbeat` to every log server this often.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The leader refuses a new epoch while it has heard from the active writer within this time, or within a shorter one
-/// if its link has closed. It affects only liveness.
-pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
-
 /// The bits of a writer epoch below its restart number.
 pub const EPOCH_COUNTER_BITS: u32 = 20;
 

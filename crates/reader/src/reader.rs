@@ -8,9 +8,10 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
 use livejoin_progress::{Frontier, Frontiers, Version, VersionProof};
 use livejoin_protocol::Address;
-use livejoin_protocol::attestation::{PROBE_INTERVAL, ProbeRelay, WriterStatus};
+use livejoin_protocol::attestation::{ProbeRelay, WriterStatus};
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
 use livejoin_protocol::record::{LogState, REPLICA_COUNT, RecordPoint};
+use livejoin_protocol::timing::PROBE_INTERVAL;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, SnapshotOutcome, StalledInput};

@@ -6,23 +6,19 @@ use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind, LinkStatus, RE
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::WriterStatus;
-use livejoin_protocol::reader::{FeedBatch, HEARTBEAT_INTERVAL, ReaderRequest};
+use livejoin_protocol::reader::{FeedBatch, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
+use livejoin_protocol::timing::{
+    FEED_HEARTBEAT_INTERVAL, FEED_LAG_TIMEOUT, FOLLOWER_REPORT_TIMEOUT, TRANSFER_LAG_TIMEOUT,
+};
 
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
 /// `LogReader::prefer_throughput`, the silence timeout grows by one part in this many of the time for which the server has been loading.
 const LOAD_DURATION_DIVISOR: u32 = 10;
-/// A server that has not reached a record this long after another server reported it is behind.
-const LAG_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
-/// Replaces `LAG_TIMEOUT` while one long message is arriving that will end within it. The reader's own link may be the slow
-/// one, and a change of the server would then only repeat the transfer. Either way, the delivery takes less than 2 s.
-const TRANSFER_LAG_TIMEOUT: Duration = Duration::from_millis(1200);
-/// Replaces `LAG_TIMEOUT` after `LogReader::prefer_throughput`.
+/// Replaces `FEED_LAG_TIMEOUT` after `LogReader::prefer_throughput`.
 const THROUGHPUT_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server that was left for its lag or silence is chosen last for this long. On a new link it seems healthy at first.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
-/// After an election the leader is healthy first. The followers report that with their next heartbeats.
-const FOLLOWER_REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
 
 #[derive(Clone, Copy)]
 struct Report {
@@ -220,7 +216,7 @@ impl Servers {
 
     /// Reconnects where due, and reevaluates which servers are in contact with the leader and not behind.
     pub fn update_health(&mut self, environment: &mut dyn Environment, prefers_throughput: bool) {
-        let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { LAG_TIMEOUT };
+        let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { FEED_LAG_TIMEOUT };
         let now = environment.get_time();
         let newest_index = self.get_newest_reported_index();
         for server in &mut self.servers {
@@ -276,7 +272,7 @@ impl Servers {
     /// and not after as many changes as a shard has other replicas.
     pub fn is_replaceable(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link, is_healthy, .. } = self.servers[index];
-        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.get_id(), LAG_TIMEOUT));
+        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT));
         let avoided_count =
             self.servers.iter().filter(|other| other.is_healthy && other.avoided_until.is_some()).count();
         let is_candidate = |other: &Server| other.avoided_until.is_none() && avoided_count < REPLICA_COUNT - 1;
@@ -288,7 +284,7 @@ impl Servers {
     /// report, or that report is behind another server's.
     pub fn is_congested(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link: Some(link), report: Some(report), lag, .. } = self.servers[index] else { return false };
-        environment.is_receiving(link.get_id(), LAG_TIMEOUT)
+        environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT)
             && (lag.is_some() || environment.get_partial_receive_time(link.get_id()) > Some(report.received_at))
     }
 
@@ -390,10 +386,11 @@ impl Server {
     fn update_lag_excuse(&mut self, environment: &dyn Environment, report: Report) {
         self.lagging_since = self.lag.map(|(_, since)| self.lagging_since.unwrap_or(since));
         let Some(lagging_since) = self.lagging_since else { return self.lag_excused_until = None };
-        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.get_id(), LAG_TIMEOUT));
+        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT));
         let arrival_time = receiving_link.and_then(|link| environment.estimate_arrival_time(link.get_id()));
-        if let Some(time) = arrival_time.filter(|time| report.received_at + LAG_TIMEOUT <= *time) {
-            self.lag_excused_until = (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + HEARTBEAT_INTERVAL);
+        if let Some(time) = arrival_time.filter(|time| report.received_at + FEED_LAG_TIMEOUT <= *time) {
+            self.lag_excused_until =
+                (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + FEED_HEARTBEAT_INTERVAL);
         }
     }
 

@@ -6,7 +6,8 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::record::{LogId, LogState, LogTopology, RecordPoint};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
+use livejoin_protocol::timing::WRITER_HEARTBEAT_INTERVAL;
+use livejoin_protocol::writer::{RefusalCause, WriterRequest, WriterResponse};
 use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
@@ -126,7 +127,7 @@ impl Driver {
     }
 
     fn run_heartbeat(&mut self, responding_servers: &[usize]) {
-        self.network.now += HEARTBEAT_INTERVAL;
+        self.network.now += WRITER_HEARTBEAT_INTERVAL;
         self.writer.poll(&mut self.network);
         responding_servers.iter().for_each(|&server_index| self.send_response(server_index, STATUS));
     }

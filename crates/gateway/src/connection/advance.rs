@@ -8,15 +8,14 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::change::DecodeError;
 use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
+use livejoin_protocol::timing::{LAG_THRESHOLD, STALENESS_THRESHOLD};
 
 use super::catch_up::CatchUp;
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, PendingGroup, Services};
 use crate::engines::{CursorStatus, Engines, VERSION_MAX, Wait};
-use crate::freshness::LAG_THRESHOLD;
 use crate::output::{MessageFormat, ResultsMessage};
 use crate::{ClientError, ConnectionId, Termination};
 

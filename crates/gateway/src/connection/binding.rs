@@ -7,8 +7,8 @@
 //! the entry stays unbound, and occupies none of an engine's fetch slots.
 
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{ResumeToken, SubscriptionRequest, error_code};
+use livejoin_protocol::timing::STALENESS_THRESHOLD;
 use livejoin_protocol::view::Handle;
 
 use super::subscription::{Subscriber, Subscription};

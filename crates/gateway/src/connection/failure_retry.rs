@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_protocol::client::error_code;
+use livejoin_protocol::timing::LAG_THRESHOLD;
 
 use super::subscription::Subscription;
 use super::{Connection, PendingGroup, Services};
 use crate::engines::VERSION_MAX;
-use crate::freshness::LAG_THRESHOLD;
 
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(500);
 

@@ -6,14 +6,13 @@
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
+use livejoin_protocol::timing::{LAG_THRESHOLD, STALENESS_THRESHOLD};
 
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, Services};
 use crate::Termination;
 use crate::engines::{CursorStatus, EngineContact, Engines, VERSION_MAX};
-use crate::freshness::LAG_THRESHOLD;
 
 /// How far a connection's active subscriptions are behind.
 #[derive(Default)]

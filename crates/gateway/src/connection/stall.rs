@@ -9,12 +9,13 @@
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
+use livejoin_protocol::timing::{DELIVERY_LIMIT, scale_duration};
 
 use super::subscription::Subscription;
 use crate::engines::{CursorStatus, Engines};
 
 /// Longer than an engine failover, whose answers should not be fetched twice.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_TIMEOUT: Duration = scale_duration(DELIVERY_LIMIT, 3, 2);
 
 /// So few changes are cheaper to keep than to fetch again.
 const HELD_CHANGE_COUNT_MAX: usize = 4;

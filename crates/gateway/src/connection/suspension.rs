@@ -7,16 +7,12 @@
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
+use livejoin_protocol::timing::{LAG_THRESHOLD, REJOIN_LAG, STALENESS_THRESHOLD};
 
 use super::binding::find_token_version;
 use super::subscription::Subscription;
 use super::{Connection, PendingGroup, Services};
-use crate::freshness::LAG_THRESHOLD;
-
-/// A suspended subscription rejoins below this lag. The distance from `LAG_THRESHOLD` prevents flapping.
-const REJOIN_LAG: Duration = Duration::from_secs(1);
 
 impl Connection {
     /// Suspends the subscriptions whose query or guard reads a waiting table.

@@ -24,7 +24,7 @@ mod snapshot;
 mod state;
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use accepted_loss::has_skipped_terms;
 pub use accepted_loss::{compute_lost_counter_max, is_fork_early};
@@ -41,6 +41,7 @@ use inline_entry::{encode_inline_entry, get_command_bytes, has_inline_parts};
 use livejoin_cluster::Environment;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::replication::{EntryId, LogEntry, ReplicationMessage};
+use livejoin_protocol::timing::{LEADER_LEASE, LEADER_LEASE_TICK_COUNT, get_election_tick_count};
 pub use peers::Peers;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfState, Message, MessageType};
@@ -54,11 +55,7 @@ pub use state::{Command, ReplicatedState};
 use crate::storage::{Event, Sequence, Storage, encode_value};
 use crate::{LogConfig, LogError};
 
-pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICK_COUNT: usize = 2;
-/// A leader without a quorum for this long steps down, and a follower ignores candidates for this long after contact.
-const LEASE_TICK_COUNT: usize = 10;
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
 const INFLIGHT_MESSAGE_COUNT_MAX: usize = 64;
 /// At this bound the leader refuses proposals.
@@ -114,12 +111,6 @@ fn get_server_index(node_id: u64) -> Option<usize> {
     (node_id as usize).checked_sub(1)
 }
 
-/// Returns a voter's fixed election timeout. raft-rs draws from an unseeded generator, so it gets a range of one
-/// value; different values per voter prevent repeated split votes.
-fn get_election_tick_count(server_index: usize) -> usize {
-    LEASE_TICK_COUNT + 2 + 3 * server_index
-}
-
 fn create_node(log: RecordLog, config: &LogConfig) -> RawNode<RaftStorage> {
     let (voter_count, server_count) = (config.get_voter_count(), config.topology.servers.len());
     let members = ConfState::from(((0..voter_count).map(get_node_id), (voter_count..server_count).map(get_node_id)));
@@ -127,7 +118,7 @@ fn create_node(log: RecordLog, config: &LogConfig) -> RawNode<RaftStorage> {
         id: get_node_id(config.server_index),
         applied: log.get_applied_id().index,
         heartbeat_tick: HEARTBEAT_TICK_COUNT,
-        election_tick: LEASE_TICK_COUNT,
+        election_tick: LEADER_LEASE_TICK_COUNT,
         min_election_tick: get_election_tick_count(config.server_index),
         max_election_tick: get_election_tick_count(config.server_index) + 1,
         check_quorum: true,
@@ -210,7 +201,7 @@ impl Consensus {
     }
 
     pub fn is_in_contact(&self, now: Instant) -> bool {
-        let is_contact_recent = self.contacted_at.is_some_and(|time| now < time + CONTACT_TIMEOUT);
+        let is_contact_recent = self.contacted_at.is_some_and(|time| now < time + LEADER_LEASE);
         self.get_leader_index().is_some() && (self.voter_count == 1 || is_contact_recent)
     }
 

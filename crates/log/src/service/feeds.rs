@@ -11,16 +11,15 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::StreamId;
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{PendingProbes, ProbeRelay};
-use livejoin_protocol::reader::{
-    FeedBatch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange,
-};
+use livejoin_protocol::reader::{FeedBatch, FeedStart, FilteredRecord, ReaderResponse, RecordRange};
 use livejoin_protocol::record::{LogId, Part, PartEntry, PartId, Record, RecordBody, RecordPoint};
+use livejoin_protocol::timing::{CONSENSUS_TICK_INTERVAL, FEED_HEARTBEAT_INTERVAL, WRITER_LAG_THRESHOLD};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::progress_pacer::ProgressPacer;
 use super::subscriptions::{ReaderKey, ReaderStreams, SubscriptionIndex};
-use crate::consensus::{TICK_INTERVAL, Waiter};
+use crate::consensus::Waiter;
 use crate::replica::LogReplica;
 
 /// Parts are skipped while a link's queue and batch together exceed this.
@@ -36,9 +35,7 @@ const CATCH_UP_RECORD_COUNT_MAX: usize = 256;
 const STREAM_COUNT_MAX: usize = 4_000_000;
 /// Heartbeats are sent on ticks, so they are due early.
 const IDLE_INTERVAL: Duration =
-    HEARTBEAT_INTERVAL.saturating_sub(TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
-/// A writer that is silent for this long is reported as absent, in time to be named as the cause of staleness.
-const WRITER_STATUS_LIFETIME: Duration = Duration::from_millis(750);
+    FEED_HEARTBEAT_INTERVAL.saturating_sub(CONSENSUS_TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
 
 #[derive(Default)]
 enum Feed {
@@ -428,7 +425,7 @@ impl Reader {
             let (parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
             let is_in_contact = replica.consensus.is_in_contact(now) && replica.confirmations.is_caught_up();
             let writer_status = replica.writer_status.and_then(|(status, received_at)| {
-                (is_in_contact && now < received_at + WRITER_STATUS_LIFETIME).then_some(status)
+                (is_in_contact && now < received_at + WRITER_LAG_THRESHOLD).then_some(status)
             });
             let is_leader = replica.consensus.is_leader();
             let batch =

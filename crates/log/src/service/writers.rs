@@ -1,14 +1,15 @@
 //! Serves `WriterRequest`: parts on every server, epochs and records on the leader.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{ChangeReader, TableId};
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogId, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::replication::ReplicationMessage;
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
+use livejoin_protocol::timing::{WRITER_HEARTBEAT_INTERVAL, WRITER_LEASE, WRITER_RECONNECT_TIMEOUT};
+use livejoin_protocol::writer::{WriterRequest, WriterResponse};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::early_records::{PartReport, add_to_digest};
@@ -21,9 +22,6 @@ use crate::storage::{Event, Sequence};
 const DEFERRED_REQUEST_COUNT_MAX: usize = 256;
 const IDLE_PENDING_BYTES_MAX: usize = 16 << 20;
 const UNSENT_ACKNOWLEDGEMENT_COUNT_MAX: usize = 65_536;
-
-/// What remains of the lease once the active writer's link has closed. A live writer reconnects at its next heartbeat.
-const RECONNECT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 #[derive(Default)]
 struct WriterLink {
@@ -119,7 +117,7 @@ impl Writers {
         self.deferred_requests.retain(|(other, _)| *other != link);
         self.unsent_acknowledgements.retain(|(_, other, _)| *other != link);
         if writer.epoch == Some(replica.get_state().writer_epoch) {
-            self.lease_expires_at = self.lease_expires_at.map(|time| time.min(now + RECONNECT_TIMEOUT));
+            self.lease_expires_at = self.lease_expires_at.map(|time| time.min(now + WRITER_RECONNECT_TIMEOUT));
         }
     }
 
@@ -252,7 +250,8 @@ impl Writers {
         let epoch = Some(replica.get_state().writer_epoch);
         for (&link, writer) in &self.links {
             let is_request_partial = environment.get_partial_receive_time(link) > writer.heard_at;
-            if writer.epoch == epoch && is_request_partial && environment.is_receiving(link, HEARTBEAT_INTERVAL) {
+            if writer.epoch == epoch && is_request_partial && environment.is_receiving(link, WRITER_HEARTBEAT_INTERVAL)
+            {
                 self.lease_expires_at = Some(environment.get_time() + WRITER_LEASE);
                 environment.send_message(link, WriterResponse::LeaderChanged { leader_index }.into());
             }

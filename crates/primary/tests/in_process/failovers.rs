@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use livejoin_primary::Request;
-use livejoin_protocol::writer::WRITER_LEASE;
+use livejoin_protocol::timing::WRITER_LEASE;
 use rand::Rng;
 use serde_json::json;
 

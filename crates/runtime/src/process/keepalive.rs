@@ -8,13 +8,15 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Keepalive, LinkId};
+use livejoin_protocol::timing::{VIEW_HEARTBEAT_INTERVAL, scale_duration};
 use tokio::sync::mpsc;
 
 use super::link_threads::{LinkInput, LinkThreads, Outbox};
 use crate::metrics::RuntimeMetrics;
 use crate::transport::Authenticator;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
+/// Two samples fit between two heartbeats of an engine.
+const SAMPLE_INTERVAL: Duration = scale_duration(VIEW_HEARTBEAT_INTERVAL, 1, 2);
 
 /// A thread that uses less CPU time between two samples is waiting.
 const BUSY_CPU_TIME_MIN: Duration = Duration::from_millis(2);

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
+use livejoin_protocol::timing::FIRST_MESSAGE_TIMEOUT;
 use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, ProtocolVersion};
 use prometheus_client::metrics::counter::Counter;
 use socket2::{SockRef, TcpKeepalive};
@@ -29,7 +30,7 @@ use crate::{LinkEncryption, Secret};
 const MAGIC: &[u8; 8] = b"livejoin";
 /// The first protocol version whose hello has a range.
 const RANGE_HELLO_VERSION: ProtocolVersion = 12;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = FIRST_MESSAGE_TIMEOUT.saturating_mul(2);
 /// Frees the links of a peer whose machine vanished. Nodes detect silence much sooner, by their own heartbeats.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 

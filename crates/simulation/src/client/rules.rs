@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::error_code;
+use livejoin_protocol::timing::STALENESS_THRESHOLD;
 use livejoin_protocol::view::ResetReason;
 
 use crate::model::{Deployment, History, Query, RecordId, ResultRow, View};

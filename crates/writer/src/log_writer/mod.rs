@@ -24,9 +24,8 @@ use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::WriterStatus;
 use livejoin_protocol::record::{LogId, LogIdentity, LogState, REPLICA_COUNT, RecordBody, is_log_corroborated};
-use livejoin_protocol::writer::{
-    HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse, get_restart_number,
-};
+use livejoin_protocol::timing::{WRITER_HEARTBEAT_INTERVAL, WRITER_LEASE};
+use livejoin_protocol::writer::{RefusalCause, WriterRequest, WriterResponse, get_restart_number};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::blockage::BlockageDetector;
@@ -376,7 +375,7 @@ impl LogWriter {
 
     /// Fires timers and sends output. Returns the next deadline.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        let idle_deadline = environment.get_time() + HEARTBEAT_INTERVAL;
+        let idle_deadline = environment.get_time() + WRITER_HEARTBEAT_INTERVAL;
         if self.session.is_none() && !self.is_candidate {
             return idle_deadline;
         }

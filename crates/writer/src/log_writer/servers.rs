@@ -8,12 +8,10 @@ use livejoin_protocol::Address;
 use livejoin_protocol::attestation::PendingProbes;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogIdentity, REPLICA_COUNT};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest};
+use livejoin_protocol::timing::{STEP_DOWN_TIMEOUT, WRITER_HEARTBEAT_INTERVAL, WRITER_LEASE};
+use livejoin_protocol::writer::WriterRequest;
 
 use super::leader_monitor::VoterHealth;
-
-/// A running leader without a quorum steps down within half of this time.
-const STEP_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Server {
     address: Address,
@@ -212,7 +210,7 @@ impl Server {
         if self.next_request_at.is_some_and(|deadline| now < deadline) {
             return false;
         }
-        self.next_request_at = Some(now + HEARTBEAT_INTERVAL);
+        self.next_request_at = Some(now + WRITER_HEARTBEAT_INTERVAL);
         self.link.iter_mut().for_each(|link| link.observe_transport(environment));
         if self.has_link_status(now, LinkStatus::Expired) {
             tracing::debug!(address = self.address, "log server is silent; reconnecting");

@@ -1,12 +1,10 @@
 //! What the owner of a `LogWriter` has observed upstream, from which the writer answers probes.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::UpstreamState;
-
-/// An observation of this age makes the writer the main cause of a stale result.
-const BEHIND_THRESHOLD: Duration = Duration::from_millis(750);
+use livejoin_protocol::timing::WRITER_LAG_THRESHOLD;
 
 /// How far the owner of a `LogWriter` has followed its upstream. The variants are those of [`UpstreamState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +22,7 @@ pub enum UpstreamProgress {
 impl UpstreamProgress {
     pub(super) fn get_state(self, now: Instant) -> UpstreamState {
         match self {
-            Self::Reached { observed_at, .. } if now < observed_at + BEHIND_THRESHOLD => UpstreamState::Reached,
+            Self::Reached { observed_at, .. } if now < observed_at + WRITER_LAG_THRESHOLD => UpstreamState::Reached,
             Self::Reached { .. } | Self::Behind => UpstreamState::Behind,
             Self::Disconnected => UpstreamState::Disconnected,
             Self::Loading => UpstreamState::Loading,

@@ -17,7 +17,10 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId, LinkStatus, MemberState, RECONNECT_DELAY};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::view::{AvailabilityReport, HEARTBEAT_INTERVAL, ViewRequest};
+use livejoin_protocol::timing::{
+    ENGINE_SILENCE_MAX, FRONTIER_LAG_MAX, INPUT_LEASE_RENEWAL_INTERVAL, VIEW_HEARTBEAT_INTERVAL,
+};
+use livejoin_protocol::view::{AvailabilityReport, ViewRequest};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 use slotmap::SlotMap;
@@ -38,17 +41,7 @@ use crate::{ConnectionId, GatewayMetrics};
 /// How long an engine has to be healthy before its views return.
 const RECOVERY_PERIOD: Duration = LAG_TIMEOUT.saturating_mul(2);
 
-/// An engine is lagging after this silence. A false detection costs only promotions, so this is just above a heartbeat.
-const SILENCE_MAX: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(100));
-
-/// It is also lagging after it has been behind another engine for this long. The frontier of an engine with idle inputs
-/// advances only with the heartbeats of its log feed.
-const FRONTIER_LAG_MAX: Duration = SILENCE_MAX.saturating_add(livejoin_protocol::reader::HEARTBEAT_INTERVAL);
-
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Far below the time for which an engine keeps a leased partition.
-const LEASE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One link tells the application and the frontier. The second one reveals when the first is behind.
 const LINK_COUNT_MIN: usize = 2;
@@ -275,7 +268,7 @@ impl LinkSet {
     pub fn send_probe(&self, environment: &mut dyn Environment, probe: u64, turn: usize) {
         let now = environment.get_time();
         let is_responsive = |link: &&EngineLink| {
-            link.progress.is_following_log() && link.get_health().get_silence(now) < 2 * HEARTBEAT_INTERVAL
+            link.progress.is_following_log() && link.get_health().get_silence(now) < 2 * VIEW_HEARTBEAT_INTERVAL
         };
         let mut links: Vec<&EngineLink> = self.links.values().filter(|link| link.has_context()).collect();
         if links.iter().any(is_responsive) {
@@ -364,7 +357,7 @@ impl LinkSet {
             || (expected.is_log_followed && link.progress.is_log_report_overdue(now))
             || (link.frontier.has_batch() && link.frontier.get_complete_version() < expected.frontier);
         let is_lagging = link.frontier.has_batch()
-            && (link.get_health().get_silence(now) >= SILENCE_MAX
+            && (link.get_health().get_silence(now) >= ENGINE_SILENCE_MAX
                 || link.frontier.get_complete_version() < expected.recent_frontier);
         if status == LinkStatus::Expired {
             return Some(CloseCause::Failure);
@@ -389,7 +382,7 @@ impl LinkSet {
         let now = environment.get_time();
         self.open_spare_links(environment);
         if Some(now) >= self.next_lease_at {
-            self.next_lease_at = Some(now + LEASE_INTERVAL);
+            self.next_lease_at = Some(now + INPUT_LEASE_RENEWAL_INTERVAL);
             self.lease_spread_partitions(environment);
         }
     }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::PendingProbes;
+use livejoin_protocol::timing::VIEW_HEARTBEAT_INTERVAL;
 use livejoin_protocol::view::{
-    EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, Promotion, ResetReason, ViewBatch,
-    ViewEvent, ViewId, ViewRequest, ViewResponse,
+    EndCause, Fetch, FetchKind, FrontierException, LogContext, Promotion, ResetReason, ViewBatch, ViewEvent, ViewId,
+    ViewRequest, ViewResponse,
 };
 use livejoin_sql::Query;
 
@@ -179,7 +180,7 @@ impl MockLink {
         self.answer_fetches(engine, log, now);
         let exceptions = engine.list_exceptions(log);
         let reached_count = self.awaited_versions.extract_if(..=record.version, |_| true).count();
-        let is_heartbeat_due = self.sent_at.is_none_or(|sent_at| now >= sent_at + HEARTBEAT_INTERVAL);
+        let is_heartbeat_due = self.sent_at.is_none_or(|sent_at| now >= sent_at + VIEW_HEARTBEAT_INTERVAL);
         let frontier = Frontier::after(record.version);
         let is_awaited = reached_count > 0 || (self.is_streaming && self.frontier != Some(frontier));
         if !self.events.is_empty() || is_awaited || exceptions != self.exceptions || is_heartbeat_due {
