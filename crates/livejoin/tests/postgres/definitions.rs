@@ -162,6 +162,15 @@ fn equal_postgres_for_each_subscriber_from_the_commit_of_each_migration() {
 }
 
 #[test]
+fn keep_the_snapshot_of_every_table_although_reading_a_policy_or_a_view_locks_others() {
+    let database = Database::start(SCHEMA_SQL);
+    let cluster = start_cluster(&database, &QUERIES);
+    let version = commit_mutation(&database, &cluster, 0, "SELECT");
+    assert!(query_gateway(&cluster, 3, &json!({"sub": "1"}), &version)["rows"].is_array());
+    assert_eq!(cluster.count_copies(), 1, "only the snapshot is expected");
+}
+
+#[test]
 fn report_nothing_about_a_hidden_row_and_refuse_what_the_role_may_not_read() {
     let database = Database::start(SCHEMA_SQL);
     let queries =

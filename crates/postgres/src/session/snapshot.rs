@@ -145,6 +145,8 @@ impl Session<'_> {
         loop {
             let lsn = self.create_slot(std::mem::replace(&mut has_slot, true)).await?;
             let name = self.replication.query_text("SELECT pg_export_snapshot()").await?;
+            // Reading a policy or a view locks the tables that it names, which `check_copied_tables` would count as copied.
+            self.replication.execute("SAVEPOINT catalog").await?;
             let mapping = read_mapping(
                 &mut self.replication,
                 self.config,
@@ -154,6 +156,7 @@ impl Session<'_> {
                 no_expressions.as_ref(),
             )
             .await?;
+            self.replication.execute("ROLLBACK TO catalog; RELEASE catalog").await?;
             let now = tokio::time::Instant::now();
             refusal_timer.set_refused_queries(&mapping.list_refused_names() & &deployed_names, now);
             if !refusal_timer.is_refusal_delayed(self.config.migration_timeout, now) {
