@@ -17,6 +17,8 @@ pub const JSON_DEPTH_MAX: usize = 100;
 /// Stored rows can have an empty array or object at one more level.
 const STORED_DEPTH_MAX: usize = JSON_DEPTH_MAX + 1;
 
+const NUL_ESCAPE: &str = r"\u0000";
+
 pub(crate) type Member<'a> = (Cow<'a, str>, &'a str);
 
 /// The top level of a JSON value. Children are unparsed text.
@@ -93,9 +95,27 @@ impl<'a> JsonNode<'a> {
     }
 }
 
-/// Accepts as json exactly the text that is valid as jsonb.
+/// Accepts as json the text that is valid as jsonb, apart from `\u0000`.
 pub(crate) fn validate_json(text: &str) -> Result<()> {
-    canonicalize_jsonb(text).map(drop)
+    canonicalize_jsonb(&replace_nul_escapes(text)).map(drop)
+}
+
+/// Also replaces the characters `u0000` after an escaped backslash, which changes neither the validity nor the size.
+fn replace_nul_escapes(text: &str) -> Cow<'_, str> {
+    if text.contains(NUL_ESCAPE) { text.replace(NUL_ESCAPE, r"\u0001").into() } else { text.into() }
+}
+
+/// Fails if valid JSON has a string with `\u0000`, as PostgreSQL does whenever it decodes the strings of a json value.
+pub(crate) fn check_nul_escapes(text: &str) -> Result<()> {
+    let count_backslashes = |end: usize| end - text[..end].trim_end_matches('\\').len();
+    if text.match_indices(NUL_ESCAPE).any(|(offset, _)| count_backslashes(offset) % 2 == 0) {
+        return Err(create_nul_error());
+    }
+    Ok(())
+}
+
+fn create_nul_error() -> EvaluationError {
+    EvaluationError::InvalidInput(format!("unsupported Unicode escape sequence: {NUL_ESCAPE}").into())
 }
 
 pub(crate) fn is_canonical(text: &str) -> bool {
@@ -110,7 +130,7 @@ pub(crate) fn canonicalize_jsonb(text: &str) -> Result<Vec<u8>> {
 
 /// As `validate_json`, for `text` of any size. Spaces and expanded exponents may at most double it.
 pub(crate) fn validate_large_json(text: &str) -> Result<()> {
-    canonicalize_within_depth(text, JSON_DEPTH_MAX, 2 * text.len()).map(drop)
+    canonicalize_within_depth(&replace_nul_escapes(text), JSON_DEPTH_MAX, 2 * text.len()).map(drop)
 }
 
 fn canonicalize_within_depth(text: &str, depth_max: usize, bytes_max: usize) -> Result<Vec<u8>> {
@@ -189,7 +209,7 @@ impl CanonicalWriter {
 
     fn append_string(&mut self, string: &str) -> Result<()> {
         if string.contains('\0') {
-            return Err(EvaluationError::InvalidInput("unsupported Unicode escape sequence: \\u0000".into()));
+            return Err(create_nul_error());
         }
         append_json_string(&mut self.output, string.as_bytes());
         Ok(())

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 
 use bumpalo::Bump;
 
-use super::{Call, Catalog, json_containment};
+use super::{Call, Catalog, Implementation, json_containment};
 use crate::datum::decode_utf8;
 use crate::error::Result;
 use crate::json::{append_json_array, append_json_string, append_postgres_json};
-use crate::jsonb::{JsonNode, Member, canonicalize_jsonb};
+use crate::jsonb::{JsonNode, Member, canonicalize_jsonb, check_nul_escapes};
 use crate::text::allocate_bytes;
 use crate::{DataType, Datum, EvaluationError, append_text};
 
@@ -45,14 +45,17 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
 
 fn register_accessors(catalog: &mut Catalog, json: &str) {
     for (operator_suffix, function_suffix, result) in [("", "", json), (">", "_text", "text")] {
-        let by_key = format!("->{operator_suffix}({json}, text) -> {result}");
-        catalog
-            .add(&by_key, |call| convert_child(call, find_member(&get_node(call, 0), call.get_text(1))))
-            .mark_infallible();
-        let by_index = format!("->{operator_suffix}({json}, int4) -> {result}");
-        catalog.add(&by_index, extract_element).mark_infallible();
-        let by_path = format!("#>{operator_suffix}({json}, text[]) -> {result}");
-        catalog.add(&by_path, |call| extract_path(call, call.get_array(1).iter())).mark_infallible();
+        let operators: [(_, Implementation); 3] = [
+            (format!("->{operator_suffix}({json}, text) -> {result}"), extract_member),
+            (format!("->{operator_suffix}({json}, int4) -> {result}"), extract_element),
+            (format!("#>{operator_suffix}({json}, text[]) -> {result}"), |call| {
+                extract_path(call, call.get_array(1).iter())
+            }),
+        ];
+        for (signature, implementation) in operators {
+            // Only json can hold `\u0000`.
+            catalog.add(&signature, implementation).is_fallible = json == "json";
+        }
         catalog.add(&format!("{json}_extract_path{function_suffix}({json}, text, text...) -> {result}"), |call| {
             extract_path(call, call.arguments[1..].iter().copied())
         });
@@ -66,6 +69,14 @@ fn register_accessors(catalog: &mut Catalog, json: &str) {
 
 pub(super) fn get_node<'a>(call: &Call<'a, '_>, index: usize) -> JsonNode<'a> {
     JsonNode::from_valid(call.get_text(index))
+}
+
+/// Returns the first argument, for a function that decodes its strings in PostgreSQL.
+pub(super) fn get_decodable_document<'a>(call: &Call<'a, '_>) -> Result<&'a str> {
+    if matches!(call.arguments[0], Datum::Json(_)) {
+        check_nul_escapes(call.get_text(0))?;
+    }
+    Ok(call.get_text(0))
 }
 
 /// Makes a json value of valid JSON `text`, or a jsonb value if `is_jsonb`.
@@ -159,8 +170,12 @@ fn find_element<'a>(elements: &[&'a str], index: i64) -> Option<&'a str> {
     resolve_index(index, elements.len()).map(|index| elements[index])
 }
 
+fn extract_member<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
+    convert_child(call, find_member(&JsonNode::from_valid(get_decodable_document(call)?), call.get_text(1)))
+}
+
 fn extract_element<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
-    let elements = match get_node(call, 0) {
+    let elements = match JsonNode::from_valid(get_decodable_document(call)?) {
         JsonNode::Array(elements) => elements,
         JsonNode::Object(_) => Vec::new(),
         // PostgreSQL represents a top-level jsonb scalar as an array of one element, and subscripts it as such.
@@ -170,8 +185,11 @@ fn extract_element<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     convert_child(call, find_element(&elements, call.get_integer(1)))
 }
 
-fn extract_path<'a, 'b>(call: &Call<'a, '_>, mut path: impl Iterator<Item = Datum<'b>>) -> Result<Datum<'a>> {
-    let child = path.try_fold(call.get_text(0), |parent, step| match JsonNode::from_valid(parent) {
+fn extract_path<'a, 'b>(call: &Call<'a, '_>, mut path: impl Iterator<Item = Datum<'b>> + Clone) -> Result<Datum<'a>> {
+    if path.clone().any(|step| step.is_null()) {
+        return Ok(Datum::Null);
+    }
+    let child = path.try_fold(get_decodable_document(call)?, |parent, step| match JsonNode::from_valid(parent) {
         JsonNode::Array(elements) => find_element(&elements, step.as_str()?.trim_ascii_start().parse().ok()?),
         node => find_member(&node, step.as_str()?),
     });

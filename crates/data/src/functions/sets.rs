@@ -3,7 +3,7 @@
 //! Its name is that of the set function, a space and the column's name, which no unquoted call can have.
 
 use super::datetime::add_interval;
-use super::json::{convert_child, get_node};
+use super::json::{convert_child, get_decodable_document, get_node};
 use super::{Call, Catalog};
 use crate::error::Result;
 use crate::expr::create_undefined_error;
@@ -105,7 +105,7 @@ fn collect_series<'a>(call: &Call<'a, '_>, mut values: impl Iterator<Item = Resu
 }
 
 fn list_members<'a>(call: &Call<'a, '_>) -> Result<Vec<Member<'a>>> {
-    match get_node(call, 0) {
+    match JsonNode::from_valid(get_decodable_document(call)?) {
         JsonNode::Object(members) => Ok(members),
         _ => Err(EvaluationError::from_argument("cannot list the members of a non-object")),
     }
@@ -116,6 +116,9 @@ fn list_keys<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
 }
 
 fn list_elements<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
+    if call.result_type.get_element_type() == Some(&DataType::Text) {
+        get_decodable_document(call)?;
+    }
     match get_node(call, 0) {
         JsonNode::Array(elements) => collect_children(call, elements.into_iter()),
         JsonNode::Object(_) => Err(EvaluationError::from_argument("cannot extract elements from an object")),

@@ -95,6 +95,9 @@ pub fn generate_text(random: &mut StdRng, data_type: &DataType) -> String {
             }
             fields.join(" ")
         }
+        Json if random.random_ratio(1, 4) => {
+            choose_text(random, r#""\u0000"|"\\u0000"|["a","\\\u0000"]|{"a":1,"b\u0000":2}|{"a":"\u0000","b":[]}"#)
+        }
         Json | Jsonb => generate_json(random, 2),
         Enum(enum_type) => enum_type.labels.choose(random).unwrap().clone(),
         Array(element_type) => {

@@ -31,7 +31,7 @@ const SCHEMA_SQL: &str = "
 
 /// The row with id 1 is unreadable in the snapshot, and becomes so in further columns through the stream.
 const BREAK_SQL: &str = r#"
-    UPDATE items SET raw = '"\u0000"', tags = '{{1},{2}}', note = repeat('x', 17 << 20) WHERE id = 1;
+    UPDATE items SET raw = '"\ud800"', tags = '{{1},{2}}', note = repeat('x', 17 << 20) WHERE id = 1;
     UPDATE items SET state = 'closed' WHERE id = 1;
     INSERT INTO shapes VALUES ('{{1}}', 'a'), ('{{2}}', 'b'), ('{{3}}', 'c'); DELETE FROM shapes WHERE name = 'c'"#;
 
