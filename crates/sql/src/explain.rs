@@ -42,6 +42,18 @@ impl Query {
             self.plan.list_scans().into_iter().filter_map(|scan| explainer.format_replication(scan)).collect();
         Vec::from_iter(lines)
     }
+
+    /// Returns one line per `ORDER BY` with a `LIMIT` that no index serves.
+    pub fn list_unindexed_orders(&self, schema: &Schema) -> Vec<String> {
+        let explainer = Explainer::new(self, schema);
+        let mut lines = Vec::new();
+        let mut stack = vec![&self.plan.root];
+        while let Some(node) = stack.pop() {
+            lines.extend(explainer.format_unindexed_order(node));
+            stack.extend(node.list_inputs());
+        }
+        lines
+    }
 }
 
 struct Explainer<'a> {
@@ -324,6 +336,32 @@ impl<'a> Explainer<'a> {
             self.schema.partition_count,
             scan.alias,
         ))
+    }
+
+    fn format_unindexed_order(&self, node: &Node) -> Option<String> {
+        let Operator::TopK { input, order, limit: Some(_), .. } = &node.operator else { return None };
+        let first_key = order.first().filter(|_| self.query.plan.is_order_indexed && !input.has_at_most_one_row)?;
+        let mut stack = vec![node];
+        let mut tables = BTreeSet::new();
+        while let Some(node) = stack.pop() {
+            // An inner limit is reported by itself.
+            if !node.list_paged_scans(&self.query.plan).is_empty() {
+                continue;
+            }
+            if let Operator::Scan(scan) = &node.operator
+                && !node.has_at_most_one_row
+            {
+                tables.insert(self.get_table(scan).name.clone());
+            }
+            stack.extend(node.list_inputs());
+        }
+        (!tables.is_empty()).then(|| {
+            format!(
+                "a view reads all its rows of {} before the LIMIT, because the plan has no index in the order of {}",
+                join_entries(tables.into_iter()),
+                self.names[&first_key.column],
+            )
+        })
     }
 }
 

@@ -91,6 +91,15 @@ fn confine_table_references() {
 }
 
 #[test]
+fn report_orders_without_an_index() {
+    check_cases("orders.txt", |statement| {
+        let application = compile_queries(format!("-- name: q\n{statement}")).unwrap();
+        let lines = application.get_query("q").unwrap().list_unindexed_orders(application.get_schema());
+        if lines.is_empty() { "indexed".to_owned() } else { lines.join("\n") }
+    });
+}
+
+#[test]
 fn infer_parameters_and_columns() {
     check_cases("types.txt", |statement| explain_statement(statement, &["parameters", "columns"]));
 }

@@ -108,8 +108,8 @@ pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
         eprintln!("warning: {}{warning}", options.directory.join("").display());
     }
     for query in queries {
-        for reference in query.list_replicated_references(schema) {
-            eprintln!("warning: query \"{}\": {reference}", query.name);
+        for warning in [query.list_replicated_references(schema), query.list_unindexed_orders(schema)].concat() {
+            eprintln!("warning: query \"{}\": {warning}", query.name);
         }
     }
     if let Some(previous) = previous.filter(|_| !options.allow_breaking) {

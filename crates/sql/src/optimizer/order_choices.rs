@@ -13,8 +13,8 @@ use crate::plan::{Operator, Scalar, SortKey, Variable};
 use crate::relation::VariableSet;
 use crate::scalar::{self, ScalarExt};
 
-/// Each order costs an index. With more, the view reads its whole key.
-const ORDER_COUNT_MAX: usize = 8;
+/// Eight selected orders and the one for any other value. Each costs an index. With more, the view reads its whole key.
+const ORDER_COUNT_MAX: usize = 9;
 const ASSIGNMENT_COUNT_MAX: usize = 256;
 
 /// What the sort keys can tell about the value of a parameter.
