@@ -54,6 +54,28 @@ pub struct Schema {
     pub query_refusals: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "crate::Definitions::is_empty")]
     pub definitions: Arc<crate::Definitions>,
+    /// The streams that hold only a part of a large transaction. The views that read one wait as for `Table::wait_reason`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_streams: Vec<WaitingStreams>,
+}
+
+/// Streams of one table or routing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingStreams {
+    /// The table that the transaction has written.
+    pub changed_table: TableId,
+    pub table: TableId,
+    /// In ascending order. `None` stands for all.
+    pub partitions: Option<Vec<PartitionId>>,
+}
+
+impl WaitingStreams {
+    /// A sentence fragment, as `Table::wait_reason` is.
+    pub const REASON: &str = "a large transaction is being applied to it";
+
+    pub fn has_partition(&self, partition: PartitionId) -> bool {
+        self.partitions.as_ref().is_none_or(|partitions| partitions.binary_search(&partition).is_ok())
+    }
 }
 
 /// A table or column that is not stored. Only a query or write that names it is refused.
@@ -135,6 +157,7 @@ impl Default for Schema {
             collations: Collations::default(),
             names: None,
             complete_position: 0,
+            waiting_streams: Vec::new(),
             upstream_forks: BTreeMap::new(),
             proven_loss: None,
             query_refusals: BTreeMap::new(),
@@ -166,6 +189,14 @@ impl Schema {
         }
         let search = |id| self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|index| &self.tables[index]);
         search(id).or_else(|| search(self.get_routing(id)?.route.table))
+    }
+
+    /// Lists the tables for which all or some views wait, each with the reason.
+    pub fn list_waiting_tables(&self) -> impl Iterator<Item = (&Table, &str)> {
+        self.tables.iter().filter_map(|table| {
+            let has_waiting_stream = self.waiting_streams.iter().any(|streams| streams.changed_table == table.id);
+            Some((table, table.wait_reason.as_deref().or(has_waiting_stream.then_some(WaitingStreams::REASON))?))
+        })
     }
 
     pub fn get_routing(&self, id: TableId) -> Option<&Routing> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livejoin_data::{PartitionId, Schema, Table};
+use livejoin_data::{PartitionId, Schema, Table, WaitingStreams};
 use livejoin_progress::{PositionGaps, Version};
 use livejoin_protocol::change::ColumnNames;
 use livejoin_protocol::client::{Column, Params, StaleCause, Staleness, error_code};
@@ -27,6 +27,7 @@ pub(crate) struct ViewSpec {
 }
 
 /// What a gateway needs of a query to write its results.
+#[derive(Clone)]
 #[cfg_attr(test, derive(Default))]
 pub(crate) struct PreparedQuery {
     pub name: String,
@@ -49,9 +50,21 @@ pub(crate) struct Binding {
     pub guards: Vec<ViewSpec>,
 }
 
+/// The streams that a query or its guard reads in some views, and that wait.
+struct StreamWait {
+    streams: WaitingStreams,
+    is_in_guard: bool,
+    /// Whether a view reads only the stream of its partition.
+    is_confined: bool,
+    /// With the `table_wait` of those views.
+    waiting_query: Arc<PreparedQuery>,
+}
+
 pub(crate) struct Catalog {
     application: Application,
     prepared_queries: BTreeMap<String, Arc<PreparedQuery>>,
+    /// By the name of the query.
+    stream_waits: BTreeMap<String, Vec<StreamWait>>,
     /// Whether this machine cannot reproduce a collation of the application.
     pub has_collation_mismatch: bool,
 }
@@ -61,11 +74,15 @@ impl Catalog {
         let queries = application.iter_served_queries();
         let prepare =
             |query: &Arc<Query>| (query.name.clone(), Arc::new(prepare_query(query, application.get_schema())));
-        let prepared_queries = queries.map(prepare).collect();
+        let prepared_queries: BTreeMap<_, _> = queries.map(prepare).collect();
+        let list_waits = |query: &Arc<Query>| {
+            (query.name.clone(), list_stream_waits(query, &prepared_queries[&query.name], application.get_schema()))
+        };
+        let stream_waits = application.list_queries().iter().map(list_waits).collect();
         let mismatch = application.find_collation_mismatch().inspect(|query| {
             tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
         });
-        Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries }
+        Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries, stream_waits }
     }
 
     pub fn get_position_gaps(&self) -> &PositionGaps {
@@ -90,7 +107,7 @@ impl Catalog {
 
     /// Returns a message for each waiting table.
     pub fn list_wait_messages(&self) -> impl Iterator<Item = String> {
-        self.application.get_schema().tables.iter().filter_map(format_wait_message)
+        self.application.get_schema().list_waiting_tables().map(|(table, reason)| create_wait(table, reason).message)
     }
 
     pub fn bind_query(&self, name: &str, params: &Params, claims: &JsonObject) -> Result<Binding, ClientError> {
@@ -102,7 +119,13 @@ impl Catalog {
         let convert_error = |error| ClientError::new(error_code::INVALID_PARAMS, error);
         let parameters = query.bind_parameters(params, claims).map_err(convert_error)?;
         let guard_parameters = query.bind_guard_parameters(params, claims).map_err(convert_error)?;
-        let prepared_query = self.prepared_queries[&query.name].clone();
+        let is_read = |wait: &&StreamWait| match query.guard.as_ref().filter(|_| wait.is_in_guard) {
+            _ if !wait.is_confined => true,
+            Some(guard) => guard_parameters.iter().any(|row| wait.streams.has_partition(guard.get_partition(row))),
+            None => wait.streams.has_partition(query.get_partition(&parameters)),
+        };
+        let waiting_query = self.stream_waits[&query.name].iter().find(is_read).map(|wait| &wait.waiting_query);
+        let prepared_query = waiting_query.unwrap_or(&self.prepared_queries[&query.name]).clone();
         let is_waiting = prepared_query.table_wait.is_some();
         let create_guard_spec = |row| Some(create_view_spec(query.guard.as_ref()?, row, is_waiting));
         Ok(Binding {
@@ -119,14 +142,37 @@ fn create_view_spec(query: &Query, parameters: Vec<u8>, is_waiting: bool) -> Vie
     ViewSpec { query_fingerprint: query.fingerprint, parameters: parameters.into(), partition, is_confined, is_waiting }
 }
 
-fn format_wait_message(table: &Table) -> Option<String> {
-    Some(format!("table \"{}\" is unavailable: {}", table.name, table.wait_reason.as_ref()?))
+fn create_wait(table: &Table, reason: &str) -> Staleness {
+    Staleness { cause: StaleCause::Table, message: format!("table \"{}\" is unavailable: {reason}", table.name) }
+}
+
+fn list_stream_waits(query: &Query, prepared_query: &PreparedQuery, schema: &Schema) -> Vec<StreamWait> {
+    let mut waits = Vec::new();
+    for (reader, is_in_guard) in
+        std::iter::once((query, false)).chain(query.guard.as_deref().map(|guard| (guard, true)))
+    {
+        for scan in reader.list_scans() {
+            for streams in schema.waiting_streams.iter().filter(|streams| streams.table == scan.table) {
+                let table = schema.get_table(streams.changed_table).expect("a changed table is deployed");
+                let table_wait = prepared_query.table_wait.clone().or(Some(create_wait(table, WaitingStreams::REASON)));
+                let waiting_query = Arc::new(PreparedQuery { table_wait, ..prepared_query.clone() });
+                waits.push(StreamWait {
+                    streams: streams.clone(),
+                    is_in_guard,
+                    is_confined: scan.is_confined,
+                    waiting_query,
+                });
+            }
+        }
+    }
+    waits
 }
 
 fn find_table_wait(query: &Query, schema: &Schema) -> Option<Staleness> {
     let mut scans = std::iter::once(query).chain(query.guard.as_deref()).flat_map(|query| query.list_scans());
-    let message = scans.find_map(|scan| format_wait_message(schema.get_table(scan.table)?))?;
-    Some(Staleness { cause: StaleCause::Table, message })
+    scans.find_map(|scan| {
+        schema.get_table(scan.table).and_then(|table| Some(create_wait(table, table.wait_reason.as_ref()?)))
+    })
 }
 
 fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
@@ -146,5 +192,46 @@ fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
         description_json,
         confining_claim: query.find_confining_claim().map(str::to_owned),
         table_wait: find_table_wait(query, schema),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::Datum;
+    use livejoin_sql::ApplicationSource;
+
+    use super::*;
+
+    #[test]
+    fn wait_only_if_a_view_or_its_guard_reads_a_waiting_stream() {
+        let source = ApplicationSource {
+            schema_sql: "CREATE TABLE items (id int PRIMARY KEY, team_id int);
+                CREATE TABLE notes (id int PRIMARY KEY, team_id int);"
+                .to_owned(),
+            queries_sql: "-- name: own\nSELECT id FROM items WHERE team_id = :id;
+-- name: all\nSELECT id FROM items WHERE team_id <> :id;
+-- name: other\nSELECT id FROM notes WHERE team_id = :id;
+-- name: has_item\nSELECT 1 AS found FROM items WHERE team_id = :id;
+-- name: guarded\n-- allow: has_item\nSELECT id FROM notes WHERE team_id = :id;"
+                .to_owned(),
+            config_toml: Some("[partitioning]\ncolumn = \"team_id\"".to_owned()),
+        };
+        let application = Application::compile(&source, None).unwrap();
+        let mut schema = Schema::clone(application.get_schema());
+        let (table, partition) = (schema.find_table("items").unwrap().id, schema.get_partition(Datum::Integer(1)));
+        schema.waiting_streams.push(WaitingStreams { changed_table: table, table, partitions: Some(vec![partition]) });
+        let catalog = Catalog::new(application.replace_schema(schema));
+        for (name, expected) in
+            [("own", [true, false]), ("all", [true, true]), ("other", [false, false]), ("guarded", [true, false])]
+        {
+            let is_waiting = |params| {
+                catalog
+                    .bind_query(name, &serde_json::from_str(params).unwrap(), &JsonObject::new())
+                    .unwrap()
+                    .view
+                    .is_waiting
+            };
+            assert_eq!([r#"{"id": 1}"#, r#"{"id": 2}"#].map(is_waiting), expected, "{name}");
+        }
     }
 }

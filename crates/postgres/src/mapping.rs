@@ -382,6 +382,7 @@ fn build_schema(
         names: Some(catalog.build_names()),
         settings: catalog.settings.settings.clone(),
         complete_position: 0,
+        waiting_streams: Vec::new(),
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),

@@ -11,6 +11,7 @@ mod mutation_ids;
 mod node;
 mod replica;
 mod routing;
+mod spilled_writes;
 mod staging;
 mod store;
 mod undo;
@@ -24,7 +25,8 @@ pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, Wri
 pub use mutation_ids::{MutationId, MutationIds, OpenCommit, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
-pub use routing::{FanOutLimits, LoadRouter, LoadedRow, Router, RoutingDeploy, UpcomingChange};
+pub use routing::{FanOutLimits, Footprint, LoadRouter, LoadedRow, RouteMove, Router, RoutingDeploy, UpcomingChange};
+pub use spilled_writes::{RowWrite, SpilledWrites};
 pub use staging::{PartitionedRow, TableStage};
 pub use store::{
     RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure, prefetch_memory,

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use livejoin_data::{Change, Datum, PartitionId, Route, Row, Schema, StreamId, TableId, encode_key, encode_row};
+use livejoin_data::{Change, Datum, PartitionId, Route, Row, Schema, StreamId, Table, TableId, encode_key, encode_row};
 use livejoin_disk::MemoryDisk;
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{
-    FanOutLimits, LoadedRow, Router, RoutingDeploy, RowFile, RowFileConfig, RowStore, UndoLog, withdraw_routings,
+    FanOutLimits, Footprint, LoadedRow, Router, RoutingDeploy, RowFile, RowFileConfig, RowStore, UndoLog,
+    withdraw_routings,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -47,6 +48,8 @@ const VALUE_COUNT: i64 = 5;
 
 /// The rows of all routings.
 type LogRows = BTreeMap<(StreamId, Vec<u8>), Vec<u8>>;
+
+type Writes = BTreeMap<(TableId, Vec<u8>), Option<Vec<u8>>>;
 
 struct Model {
     random: StdRng,
@@ -139,6 +142,11 @@ impl Model {
 
     fn write_random_row(&mut self, schema: &Schema, position: u64) {
         let table = &schema.tables[self.random.random_range(0..schema.tables.len())];
+        let (key, new_row) = self.generate_write(table);
+        self.write_row(table, key, new_row, position);
+    }
+
+    fn generate_write(&mut self, table: &Table) -> (Vec<u8>, Option<Vec<u8>>) {
         let generate_value = |index| match table.primary_key.contains(&index) || self.random.random_bool(0.9) {
             true => Datum::Integer(self.random.random_range(0..VALUE_COUNT)),
             false => Datum::Null,
@@ -151,7 +159,11 @@ impl Model {
                 *value = old_value;
             }
         }
-        let new_row = self.random.random_bool(0.85).then(|| encode_row(values));
+        (key, self.random.random_bool(0.85).then(|| encode_row(values)))
+    }
+
+    fn write_row(&mut self, table: &Table, key: Vec<u8>, new_row: Option<Vec<u8>>, position: u64) {
+        let (schema, old_row) = (self.get_schema(), self.store.get_row(table.id, &key).map(|it| it.row.into_owned()));
         let get_stream = |row: &Vec<u8>| schema.get_stream(table, Row::new(row));
         let (old_stream, new_stream) = (old_row.as_ref().map(get_stream), new_row.as_ref().map(get_stream));
         let delete = old_stream.filter(|_| old_stream != new_stream).map(|stream| (stream, None));
@@ -209,6 +221,29 @@ impl Model {
         self.history.push(commit.rows);
         self.deploy_schema(&self.application.clone(), schema);
         abandoned_count
+    }
+
+    /// Commits `writes`, and returns the rows of the routings afterwards.
+    fn commit_writes(&mut self, writes: &Writes) -> LogRows {
+        let (schema, position) = (self.get_schema(), self.history.len() as u64);
+        for ((table, key), row) in writes {
+            self.write_row(schema.get_table(*table).unwrap(), key.clone(), row.clone(), position);
+        }
+        let mut commit = Commit { rows: self.get_log_rows().clone(), changed_keys: BTreeSet::new() };
+        assert!(
+            self.router.resolve_commit(&self.store, position, usize::MAX, |stream, it| commit.add_change(stream, it))
+        );
+        self.history.push(commit.rows.clone());
+        commit.rows
+    }
+
+    /// As `commit_writes`, but undoes the commit.
+    fn preview_writes(&mut self, writes: &Writes) -> LogRows {
+        let rows = self.commit_writes(writes);
+        self.history.pop();
+        self.undo_log.restore_position(&mut self.store, self.history.len() as u64 - 1);
+        self.router.restart_backfills();
+        rows
     }
 
     fn rewind_log(&mut self) {
@@ -372,4 +407,59 @@ fn compute_the_routings_of_a_load_and_backfill_the_others() {
     }
     assert!(coverage.checked_row_count > 2000 && coverage.checked_fan_out_row_count > 300, "{coverage:?}");
     assert!(abandoned_count > 10, "{abandoned_count}");
+}
+
+#[test]
+fn change_no_stream_outside_the_footprint_of_unapplied_writes() {
+    let (mut changed_count, mut outside_count) = (0, 0);
+    // These seeds have no limits on fan-outs.
+    for seed in (0..120).filter(|seed| seed % 4 < 2) {
+        let mut model = Model::new(seed, Coverage::default());
+        model.deploy_application(&model.application.clone());
+        (0..seed / 2).for_each(|_| model.commit_transaction());
+        model.finish_backfills();
+        let schema = model.get_schema();
+        for table in schema.tables.iter().cycle().take(20) {
+            let (mut footprint, mut unapplied) = (Footprint::new(&model.router, table.id), Writes::new());
+            for step in 0..12 {
+                let is_committed = step >= 3;
+                if !is_committed {
+                    let (key, row) = model.generate_write(table);
+                    let old_row = model.store.get_row(table.id, &key).map(|stored| stored.row);
+                    footprint.add_write(&model.router, &model.store, [old_row.as_deref(), row.as_deref()]);
+                    unapplied.insert((table.id, key), row);
+                }
+                let mut writes = Writes::new();
+                for _ in 0..model.random.random_range(0..4) {
+                    let other = &schema.tables[model.random.random_range(0..schema.tables.len())];
+                    let (key, row) = model.generate_write(other);
+                    writes.insert((other.id, key), row);
+                }
+                // An open transaction locks its rows, and a committed one is superseded.
+                writes.retain(|key, _| is_committed || !unapplied.contains_key(key));
+                unapplied.retain(|key, _| !writes.contains_key(key));
+                writes.extend((step >= 10).then(|| unapplied.pop_first()).flatten());
+                let changes = writes.iter().map(|((table, key), row)| (*table, &key[..], row.as_deref()));
+                footprint.follow_moves(&model.router, &model.router.list_moves(&model.store, changes), step >= 8);
+
+                let (actual, expected) = (model.commit_writes(&writes), model.preview_writes(&unapplied));
+                let streams = footprint.list_streams(&schema);
+                let is_waiting = |stream: &StreamId| {
+                    streams.iter().any(|it| it.table == stream.table && it.has_partition(stream.partition))
+                };
+                for key in actual.keys().chain(expected.keys()) {
+                    let is_changed = actual.get(key) != expected.get(key);
+                    assert!(
+                        !is_changed || is_waiting(&key.0),
+                        "seed {seed}, step {step}: {key:?} is outside {streams:?}"
+                    );
+                    let is_routed =
+                        schema.get_routing(key.0.table).unwrap().route.list_tables().any(|id| id == table.id);
+                    changed_count += usize::from(is_changed);
+                    outside_count += usize::from(is_routed && !is_waiting(&key.0));
+                }
+            }
+        }
+    }
+    assert!(changed_count > 5000 && outside_count > 5000, "{changed_count} changed, {outside_count} outside");
 }

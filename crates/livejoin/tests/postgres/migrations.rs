@@ -383,17 +383,29 @@ fn pass_an_open_large_transaction_and_undo_its_rollbacks() {
 }
 
 #[test]
-fn pass_a_staged_transaction_and_copy_its_table_after_a_rollback() {
+fn pass_a_staged_transaction_and_forget_it_after_a_rollback() {
     let mut migration = Migration::start("", TOTAL_QUERY, SMALL_TRANSACTIONS);
     let sql = "INSERT INTO items (id, team_id, amount) SELECT id, id, 1 FROM generate_series(100, 300000) id";
     let mut transaction = migration.open_transaction(sql);
     migration.check_notes_are_live();
     migration.wait_for_log_count("is staged", 1);
     migration.script.check_followed("UPDATE items SET amount = 10 WHERE id = 1");
-    migration.script.check_copied_after(|script| {
-        transaction.batch_execute("ROLLBACK").unwrap();
-        script.commit_transaction("UPDATE items SET amount = 11 WHERE id = 1")
-    });
+    transaction.batch_execute("ROLLBACK").unwrap();
+    migration.script.check_followed("UPDATE items SET amount = 11 WHERE id = 1");
+    migration.check_results();
+}
+
+#[test]
+fn undo_a_staged_savepoint_and_delay_only_the_changed_partition() {
+    let mut migration = Migration::start("", TOTAL_QUERY, SMALL_TRANSACTIONS);
+    migration.script.check_followed(
+        "INSERT INTO items (id, team_id, amount) SELECT id, 2, 1 FROM generate_series(100, 5000) id;
+        SAVEPOINT kept; UPDATE items SET amount = 2 WHERE id > 4000;
+        SAVEPOINT undone; DELETE FROM items WHERE id > 4500;
+        INSERT INTO items (id, team_id, amount) SELECT id, 2, 3 FROM generate_series(4600, 150000) id;
+        ROLLBACK TO undone; UPDATE items SET amount = amount + 4 WHERE id > 4900",
+    );
+    migration.wait_for_log_count("\"waiting_stream_count\":1,", 1);
     migration.check_results();
 }
 

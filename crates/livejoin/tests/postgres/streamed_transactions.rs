@@ -163,7 +163,6 @@ fn ignore_the_streamed_changes_of_a_transaction_that_a_crash_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "N220: a table waits for an open transaction that has rolled back a large savepoint")]
 fn deliver_a_commit_beside_an_open_transaction_whose_staged_savepoint_was_rolled_back() {
     let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
         ALTER TABLE items ALTER body SET STORAGE EXTERNAL";

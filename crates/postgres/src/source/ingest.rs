@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
-use livejoin_data::Schema;
+use livejoin_data::{Schema, WaitingStreams};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, MutationId, MutationIds, Replica, UpstreamProgress, WritePressure};
@@ -94,6 +94,8 @@ pub(super) struct Stream {
     /// The start of the newest durable anchor of this session.
     confirmed_lsn: Option<u64>,
     pub observations: Observations,
+    /// Whether the next commit carries a slice of the large transactions, as the first of each batch does.
+    is_slice_due: bool,
     /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
     suspended_batch: Option<Batch>,
 }
@@ -339,6 +341,7 @@ impl Ingest<'_> {
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
             observations: Observations::new(self.environment.get_time()),
+            is_slice_due: false,
             suspended_batch: None,
         });
     }
@@ -432,7 +435,9 @@ impl Ingest<'_> {
     /// While `has_suspended_batch` holds, the caller then calls `continue_batch`, and changes no live table otherwise.
     pub fn apply_events(&mut self, events: Vec<Result<Event>>, check: CatalogCheck) -> Result<()> {
         let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
-        self.active.get_stream_mut().tables.apply_check(self.replica, check);
+        let stream = self.active.get_stream_mut();
+        stream.is_slice_due = true;
+        stream.tables.apply_check(self.replica, check);
         self.apply_batch(Batch {
             events: events.into_iter(),
             cached_event_count: 0,
@@ -601,8 +606,9 @@ impl Ingest<'_> {
             self.active.origin.history.server_start_us = self.active.server_start_us;
             self.active.is_origin_changed = true;
         }
-        let tables = &mut self.active.get_stream_mut().tables;
-        tables.prepare_commit(self.replica, &commit);
+        let slice_row_count = if self.has_background_capacity() { 2 * self.active.prefetch_size.get_size() } else { 0 };
+        let Stream { tables, is_slice_due, .. } = self.active.get_stream_mut();
+        tables.prepare_commit(self.replica, &commit, if std::mem::take(is_slice_due) { slice_row_count } else { 0 });
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
             self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
         }
@@ -640,7 +646,8 @@ impl Ingest<'_> {
         let deploy_position = self.writer.get_version().position + DEPLOY_POSITION_COUNT;
         let changed = tables.take_application(&deployed, origin, deploy_position);
         let application = changed.as_ref().unwrap_or(&deployed);
-        let schema = self.plan_routings(application, deploy_position);
+        let mut schema = self.plan_routings(application, deploy_position);
+        schema.waiting_streams = self.active.get_stream_mut().tables.list_waiting_streams(&schema);
         let has_new_files = deployed.writer_state != self.active.deployment.build_writer_state();
         if changed.is_some() || has_new_files || schema != **deployed.get_schema() {
             let application = application.replace_schema(schema);
@@ -667,9 +674,12 @@ impl Ingest<'_> {
         application.writer_state = self.active.deployment.build_writer_state();
         self.replica.set_initial_time(&mut application, self.environment.get_unix_time_us());
         let version = self.writer.add_deploy(self.environment, position, application.encode().into());
-        let tables = application.get_schema().tables.iter();
-        let waiting_tables: Vec<_> = tables.filter_map(|it| Some((&it.name, it.wait_reason.as_ref()?))).collect();
-        tracing::info!(%version, ?waiting_tables, "deploying an application");
+        let schema = application.get_schema();
+        let waiting_tables = Vec::from_iter(schema.list_waiting_tables().map(|(table, reason)| (&table.name, reason)));
+        let count_streams =
+            |it: &WaitingStreams| it.partitions.as_ref().map_or(schema.partition_count as usize, Vec::len);
+        let waiting_stream_count: usize = schema.waiting_streams.iter().map(count_streams).sum();
+        tracing::info!(%version, ?waiting_tables, waiting_stream_count, "deploying an application");
         self.metrics.waiting_tables.set(waiting_tables.len() as i64);
         self.metrics.failed_queries.set(application.list_refused_queries().len() as i64);
         application.list_refused_queries().iter().for_each(|refused| tracing::error!("{refused}"));

@@ -125,7 +125,7 @@ impl Source {
     /// the active source.
     pub fn find_files_to_check(&self) -> Option<(ApplicationSource, Arc<Schema>)> {
         let application = self.node.replica.get_application()?;
-        let has_waiting_table = application.get_schema().tables.iter().any(|table| table.wait_reason.is_some());
+        let has_waiting_table = application.get_schema().list_waiting_tables().next().is_some();
         (application.list_refused_queries().is_empty() && !has_waiting_table).then(|| {
             (deployment::get_deployed_files(application, &self.config.directory), application.get_schema().clone())
         })

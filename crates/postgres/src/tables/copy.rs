@@ -1,25 +1,30 @@
 //! The rows of one PostgreSQL table under one table id, and the changes that are on their way there.
 //!
-//! A transaction's writes normally wait in memory, and reach the replica and the log with its commit. A backfill, and a
-//! transaction that is too large for that, *spill*: they write to the replica at once, through a [`TableStage`]. From
-//! the commit of a spilled transaction until the stage is flushed, the copy is *behind*, and no query may read it.
+//! A transaction's writes normally wait in memory, and reach the replica and the log with its commit. If they are too many,
+//! they become [`LargeWrites`]. During a backfill, and from a large truncation on, transactions *spill* instead: they write
+//! to the replica at once, through a [`TableStage`]. From the commit of a spilled transaction until the stage is flushed, the
+//! copy is *behind*, and no query may read it.
 //!
 //! An `Err` names why the rows can no longer be made exact. The owner then discards the copy.
 
 use std::borrow::Cow;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::Arc;
 
-use livejoin_data::{Bump, Change, Row, StreamId, TableId};
-use livejoin_writer::{LogWriter, PartitionedRow, Replica, RowAccess, RowStore, TableStage};
+use livejoin_data::{Bump, Change, Row, StreamId, TableId, WaitingStreams};
+use livejoin_writer::{
+    Footprint, LogWriter, PartitionedRow, Replica, RouteMove, RowAccess, RowStore, SpilledWrites, TableStage,
+    UpcomingChange,
+};
 use pg_walstream::ColumnInfo;
 
 use super::backfill::{Backfill, CopySnapshot};
 use super::contention::KeyContention;
 use super::converter::{ConvertedChange, ConvertedRow, RowConverter, RowConverters, has_unchanged_cell};
+use super::large_writes::{CommittedRows, LargeWrites};
 use super::membership::{NewAttachments, UnconfirmedPartitions};
-use super::writes::{ROW_OVERHEAD_BYTES, TableWrites, Write};
+use super::writes::{ROW_OVERHEAD_BYTES, RedoEntry, TableWrites, Write};
 use crate::decoder::{Commit, TransactionId};
 use crate::event_trigger::RelationReport;
 use crate::mapping::TableMapping;
@@ -28,8 +33,11 @@ use crate::row_change::RowChange;
 use crate::rows::STALE_VALUE_CAUSE;
 use crate::visibility::XidSnapshot;
 
-/// A transaction that changes more rows of one table is staged. Otherwise it is one record for the engines.
+/// A transaction that changes more rows of one table is applied in slices. Otherwise it is one record for the engines.
 const BUFFERED_ROW_COUNT_MAX: usize = 50_000;
+
+/// The size of a slice of `LargeWrites`.
+const SLICE_BYTES_TARGET: usize = 1 << 20;
 
 /// A row of a snapshot.
 pub(crate) struct CopiedRow {
@@ -67,6 +75,10 @@ pub(super) struct TableCopy {
     pub converters: RowConverters,
     /// By the id of the open transaction.
     buffers: BTreeMap<u32, TableWrites>,
+    /// By the id of the open transaction, which then has no buffer.
+    large_writes: BTreeMap<u32, LargeWrites>,
+    /// Those of committed transactions, in the order of their commits. `stage` is then `None`.
+    unapplied: VecDeque<LargeWrites>,
     /// The writes of the newest commit that the replica and the log still lack.
     committed_writes: btree_map::IntoIter<Vec<u8>, Write>,
     /// Buffers on their way to `stage`. Like `committed_writes`, they are applied before the next message.
@@ -96,6 +108,8 @@ impl TableCopy {
             new_attachments: BTreeMap::new(),
             converters: RowConverters::default(),
             buffers: BTreeMap::new(),
+            large_writes: BTreeMap::new(),
+            unapplied: VecDeque::new(),
             committed_writes: Default::default(),
             spilled_writes: Vec::new(),
             spilled_xids: BTreeSet::new(),
@@ -129,21 +143,30 @@ impl TableCopy {
 
     /// Returns why the rows in the log are not known to be exact at its newest position.
     pub fn find_wait_reason(&self) -> Option<&'static str> {
+        self.find_table_wait_reason().or((!self.unapplied.is_empty()).then_some(WaitingStreams::REASON))
+    }
+
+    /// As `find_wait_reason`, if that is not confined to `list_unapplied_footprints`.
+    pub fn find_table_wait_reason(&self) -> Option<&'static str> {
         if self.is_behind {
-            Some("a large transaction is being applied to it")
+            Some(WaitingStreams::REASON)
         } else {
             (!self.unconfirmed_partitions.is_empty()).then_some("a partition is being attached to it")
         }
     }
 
-    /// Returns whether the replica has the same rows as the log.
+    pub fn list_unapplied_footprints(&self) -> impl Iterator<Item = &Footprint> {
+        self.unapplied.iter().map(|large| &large.footprint)
+    }
+
+    /// Returns whether the replica and the log have all committed writes, and no others.
     pub fn is_logged(&self) -> bool {
-        self.stage.is_none()
+        self.stage.is_none() && self.unapplied.is_empty()
     }
 
     /// A routing through a staged table is not exact, so its queries must already be waiting.
     pub fn is_routable(&self) -> bool {
-        self.is_live && !self.is_truncated && (self.is_logged() || self.is_behind)
+        self.is_live && !self.is_truncated && (self.stage.is_none() || self.is_behind)
     }
 
     /// Returns whether the catalog has a partition whose report the stream has not delivered.
@@ -155,7 +178,7 @@ impl TableCopy {
     pub fn needs_commit(&self) -> bool {
         let has_changes = self.stage.as_ref().is_some_and(|stage| !stage.is_flushed());
         let can_finish = self.spilled_xids.is_empty() && self.backfill.as_ref().is_none_or(|it| it.is_copied);
-        self.is_behind && (has_changes || can_finish)
+        self.is_behind && (has_changes || can_finish) || !self.unapplied.is_empty()
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -180,7 +203,7 @@ impl TableCopy {
         if !self.is_logged() && !revision.has_key_of(&self.revision) {
             return Err("its primary key was rebuilt while its rows were staged".to_owned());
         }
-        let has_unlogged_rows = self.stage.is_some() || !self.buffers.is_empty();
+        let has_unlogged_rows = !self.is_logged() || !self.buffers.is_empty() || !self.large_writes.is_empty();
         if has_unlogged_rows && !self.mapping.private_columns.is_subset(&mapping.private_columns) {
             return Err("its pending rows have the input of a generated column that is no longer read".to_owned());
         }
@@ -280,10 +303,7 @@ impl TableCopy {
         let mut old_row = None;
         if let Some(cells) = cells.filter(|_| has_unchanged_cell || self.revision.has_stale_values) {
             let old_key = converter.encode_old_key(change, arena)?;
-            old_row = match self.buffers.get(&xid) {
-                Some(writes) => writes.get_row(replica.get_store(), self.id, &old_key),
-                None => replica.get_store().get_row(self.id, &old_key).map(|stored| stored.row),
-            };
+            old_row = self.get_row(replica.get_store(), xid, &old_key).map(Cow::into_owned);
             if old_row.is_none()
                 && has_unchanged_cell
                 && let (Some(backfill @ Backfill { is_copied: false, .. }), Some(stage)) =
@@ -314,15 +334,36 @@ impl TableCopy {
         Ok(Some(converted))
     }
 
+    fn get_committed_rows<'a>(&'a self, store: &'a RowStore) -> CommittedRows<'a> {
+        CommittedRows { store, table: self.id, unapplied: &self.unapplied }
+    }
+
+    /// Returns the row as the open transaction `xid` sees it.
+    fn get_row<'a>(&'a self, store: &'a RowStore, xid: u32, key: &[u8]) -> Option<Cow<'a, [u8]>> {
+        let rows = self.get_committed_rows(store);
+        match self.large_writes.get(&xid).and_then(|large| large.writes.get_write(key)) {
+            Some(write) => write.map(Cow::Owned),
+            None => self.buffers.get(&xid).map_or_else(|| rows.get_row(key), |writes| writes.get_row(rows, key)),
+        }
+    }
+
+    /// Lists the writes of the large transactions, open or not.
+    pub fn list_spilled_writes(&self) -> impl Iterator<Item = &SpilledWrites> {
+        self.large_writes.values().chain(&self.unapplied).map(|large| &large.writes)
+    }
+
     /// Must precede the write by which the transaction `xid` adds `key`.
     fn inspect_new_key(&mut self, store: &RowStore, xid: u32, key: &[u8]) -> Result<(), String> {
-        let own_write = self.buffers.get(&xid).and_then(|writes| writes.rows.get(key));
-        let has_row = own_write.map_or_else(|| store.find_row(self.id, key).is_some(), Option::is_some);
+        let has_row = self.get_row(store, xid, key).is_some();
         if has_row && self.mapping.upstream.is_partitioned() {
             return Err("two rows may have had the same primary key".to_owned());
         }
-        if has_row || self.buffers.iter().any(|(other, writes)| *other != xid && writes.rows.contains_key(key)) {
-            self.contention.contending_xids.extend(self.buffers.keys().chain(&self.spilled_xids).chain([&xid]));
+        if has_row
+            || self.buffers.iter().any(|(other, writes)| *other != xid && writes.rows.contains_key(key))
+            || self.large_writes.iter().any(|(other, large)| *other != xid && large.writes.get_write(key).is_some())
+        {
+            let open_xids = self.buffers.keys().chain(self.large_writes.keys()).chain(&self.spilled_xids);
+            self.contention.contending_xids.extend(open_xids.chain([&xid]));
         }
         if self.backfill.as_ref().is_some_and(|backfill| !backfill.is_copied) {
             self.contention.add_unverified_key(xid, key);
@@ -341,7 +382,7 @@ impl TableCopy {
         }
     }
 
-    fn limit_buffer(&mut self, replica: &mut Replica, xid: u32) {
+    fn limit_buffer(&mut self, replica: &Replica, xid: u32) {
         if self.buffers.get(&xid).is_some_and(|writes| writes.rows.len() > BUFFERED_ROW_COUNT_MAX) {
             self.spill_transaction(replica, xid);
         }
@@ -367,11 +408,30 @@ impl TableCopy {
         }
         if self.spilled_xids.contains(&writer.xid) {
             self.stage_row(replica, &key, write.as_deref());
+        } else if self.large_writes.contains_key(&writer.xid) {
+            self.write_large_row(replica, RedoEntry { writer, key, write: Some(write) });
         } else {
             let writes = self.buffers.entry(writer.xid).or_default();
             writes.is_contending = self.contention.contending_xids.contains(&writer.xid);
-            writes.write_row(replica.get_store(), self.id, writer, key, write);
+            writes.write_row(
+                CommittedRows { store: replica.get_store(), table: self.id, unapplied: &self.unapplied },
+                writer,
+                key,
+                write,
+            );
         }
+    }
+
+    fn write_large_row(&mut self, replica: &Replica, RedoEntry { writer, key, write }: RedoEntry) {
+        let old_row =
+            CommittedRows { store: replica.get_store(), table: self.id, unapplied: &self.unapplied }.get_row(&key);
+        let is_contending = self.contention.contending_xids.contains(&writer.xid);
+        let large = self.large_writes.get_mut(&writer.xid).expect("the transaction is large");
+        let write = write.filter(|write| is_contending || write.as_deref() != old_row.as_deref());
+        write
+            .iter()
+            .for_each(|write| large.mark_write(replica, &self.mapping, old_row.as_deref(), write, is_contending));
+        large.set_write(writer, &key, write);
     }
 
     fn stage_row(&mut self, replica: &mut Replica, key: &[u8], row: Option<&[u8]>) {
@@ -400,20 +460,27 @@ impl TableCopy {
         if self.backfill.is_some() {
             return Err("it was truncated during its copy".to_owned());
         }
+        if !self.unapplied.is_empty() || self.large_writes.keys().any(|xid| *xid != writer.xid) {
+            return Err("it was truncated while a large transaction was applied to it".to_owned());
+        }
         let store = replica.get_store();
         if self.spilled_xids.contains(&writer.xid)
+            || self.large_writes.remove(&writer.xid).is_some()
             || store.get_row_count(self.id) > BUFFERED_ROW_COUNT_MAX.min(bytes_max / ROW_OVERHEAD_BYTES)
         {
             self.buffers.remove(&writer.xid);
-            self.spill_transaction(replica, writer.xid);
-            self.stage.as_mut().expect("the transaction has spilled").truncate_table(replica);
+            self.spilled_xids.insert(writer.xid);
+            let start_stage = || TableStage::start_update(replica, self.id, self.mapping.stream_count);
+            self.stage.get_or_insert_with(start_stage).truncate_table(replica);
+            tracing::info!(table = self.get_name(), xid = writer.xid, "a large truncation is staged");
             self.is_truncated = true;
             return Ok(());
         }
         let writes = self.buffers.entry(writer.xid).or_default();
         let stored_keys = self.mapping.list_streams(self.id).flat_map(|stream| store.iterate_keys(stream));
         let keys: Vec<_> = writes.rows.keys().cloned().chain(stored_keys.map(Cow::into_owned)).collect();
-        keys.into_iter().for_each(|key| writes.write_row(store, self.id, writer, key, None));
+        let rows = CommittedRows { store, table: self.id, unapplied: &self.unapplied };
+        keys.into_iter().for_each(|key| writes.write_row(rows, writer, key, None));
         Ok(())
     }
 
@@ -422,14 +489,16 @@ impl TableCopy {
         self.buffers.iter().map(|(xid, writes)| (*xid, writes.byte_count))
     }
 
-    /// Moves the writes of the open transaction `xid` to the stage, where its further writes go too. The owner then
+    /// Moves the writes of the open transaction `xid` out of memory, and its further writes go there too. The owner then
     /// calls `continue_writes` until `has_pending_writes` is false.
-    pub fn spill_transaction(&mut self, replica: &mut Replica, xid: u32) {
-        self.stage.get_or_insert_with(|| TableStage::start_update(replica, self.id, self.mapping.stream_count));
-        if self.spilled_xids.insert(xid) {
-            tracing::info!(table = self.get_name(), xid, "a large transaction is staged");
+    pub fn spill_transaction(&mut self, replica: &Replica, xid: u32) {
+        tracing::info!(table = self.get_name(), xid, "a large transaction is staged");
+        if self.stage.is_some() {
+            self.spilled_xids.insert(xid);
+            self.stage_buffer(xid);
+        } else if let Some(buffer) = self.buffers.remove(&xid) {
+            self.large_writes.insert(xid, LargeWrites::new(replica, self.id, xid, buffer));
         }
-        self.stage_buffer(xid);
     }
 
     fn stage_buffer(&mut self, xid: u32) {
@@ -442,10 +511,13 @@ impl TableCopy {
         }
         if aborted.subtransaction_xid == aborted.xid {
             self.buffers.remove(&aborted.xid);
+            self.large_writes.remove(&aborted.xid);
             self.new_attachments.remove(&aborted.xid);
             self.contention.end_transaction(aborted.xid);
         } else if let Some(writes) = self.buffers.get_mut(&aborted.xid) {
             writes.abort_subtransaction(aborted.subtransaction_xid);
+        } else if let Some(large) = self.large_writes.get_mut(&aborted.xid) {
+            large.abort_subtransaction(aborted.subtransaction_xid);
         }
         Ok(())
     }
@@ -458,13 +530,54 @@ impl TableCopy {
     /// since routes would be resolved through its uncommitted rows.
     pub fn prepare_commit(&mut self, replica: &Replica, xid: u32, snapshot: &XidSnapshot) -> bool {
         let has_ended = self.spilled_xids.iter().any(|&spilled| spilled == xid || snapshot.has_ended(spilled));
-        let has_deferred_routing = !self.is_logged() && replica.get_router().is_table_routed(self.id);
+        let has_deferred_routing = self.stage.is_some() && replica.get_router().is_table_routed(self.id);
         let has_fallen_behind = (has_ended || has_deferred_routing) && !std::mem::replace(&mut self.is_behind, true);
         std::mem::take(&mut self.has_first_unreadable_value) || has_fallen_behind
     }
 
-    /// The owner then calls `continue_writes` until `has_pending_writes` is false.
-    pub fn start_commit(&mut self, commit: &Commit) {
+    /// Makes the large writes of the committing transaction `xid` unapplied, and adds a slice of up to `row_count_max`
+    /// unapplied writes to its buffer. Returns whether the footprints need a deploy.
+    pub fn prepare_large_writes(&mut self, replica: &Replica, xid: u32, row_count_max: usize) -> bool {
+        let large = self.large_writes.remove(&xid);
+        let has_new_footprint = large.is_some();
+        self.unapplied.extend(large);
+        if self.unapplied.is_empty() {
+            return false;
+        }
+        let rows = &mut self.buffers.entry(xid).or_default().rows;
+        for large in &mut self.unapplied {
+            rows.keys().for_each(|key| large.writes.remove_key(key));
+        }
+        let slice = self.unapplied[0].writes.take_writes(row_count_max, SLICE_BYTES_TARGET);
+        prefetch_changes(
+            replica,
+            slice.iter().map(|(key, _)| UpcomingChange { table: self.id, key, inserted_row: None }),
+        );
+        rows.extend(slice);
+        has_new_footprint
+    }
+
+    pub fn has_footprint(&self) -> bool {
+        !self.large_writes.is_empty() || !self.unapplied.is_empty()
+    }
+
+    /// Lists the keys and rows that the commit of `xid` applies at once.
+    pub fn list_buffered_writes(&self, xid: u32) -> impl Iterator<Item = (TableId, &[u8], Option<&[u8]>)> {
+        let rows = self.buffers.get(&xid).into_iter().flat_map(|writes| &writes.rows);
+        rows.map(|(key, write)| (self.id, &key[..], write.as_deref()))
+    }
+
+    /// Calls `Footprint::follow_moves`. Returns whether the footprints need a deploy.
+    pub fn follow_moves(&mut self, replica: &Replica, moves: &[RouteMove]) -> bool {
+        let router = replica.get_router();
+        self.large_writes.values_mut().for_each(|large| _ = large.footprint.follow_moves(router, moves, false));
+        self.unapplied
+            .iter_mut()
+            .fold(false, |has_grown, large| large.footprint.follow_moves(router, moves, true) | has_grown)
+    }
+
+    /// The owner then calls `continue_writes` until `has_pending_writes` is false. Returns whether a footprint has ended.
+    pub fn start_commit(&mut self, commit: &Commit) -> bool {
         let xid = commit.transaction_id;
         self.spilled_xids.remove(&xid);
         self.new_attachments.remove(&xid);
@@ -475,6 +588,7 @@ impl TableCopy {
         } else {
             self.committed_writes = self.buffers.remove(&xid).unwrap_or_default().rows.into_iter();
         }
+        self.unapplied.pop_front_if(|large| large.writes.is_exhausted()).is_some()
     }
 
     /// Returns whether `commit` is the first from which the collations of the mapping are known to apply.
@@ -487,12 +601,23 @@ impl TableCopy {
     }
 
     pub fn has_pending_writes(&self) -> bool {
-        self.committed_writes.len() > 0 || !self.spilled_writes.is_empty()
+        self.committed_writes.len() > 0
+            || !self.spilled_writes.is_empty()
+            || self.large_writes.values().any(LargeWrites::has_redo_entries)
     }
 
     /// Stages up to `row_count_max` writes, or adds them to the newest commit of `writer`. Returns the number of changes
     /// that it added there.
     pub fn continue_writes(&mut self, replica: &mut Replica, writer: &mut LogWriter, row_count_max: usize) -> u64 {
+        if let Some(large) = self.large_writes.values_mut().find(|large| large.has_redo_entries()) {
+            let entries = large.take_redo_entries(row_count_max);
+            prefetch_changes(
+                replica,
+                entries.iter().map(|it| UpcomingChange { table: self.id, key: &it.key, inserted_row: None }),
+            );
+            entries.into_iter().for_each(|entry| self.write_large_row(replica, entry));
+            return 0;
+        }
         // The order of the buffers matters only where `check_stage` fails.
         if let Some(mut writes) = self.spilled_writes.pop() {
             writes
@@ -573,6 +698,13 @@ impl TableCopy {
         stage.finish_copy();
         Ok(())
     }
+}
+
+/// Prefetches the rows that applying and routing `changes` will read.
+pub(super) fn prefetch_changes<'a>(replica: &Replica, changes: impl Iterator<Item = UpcomingChange<'a>> + Clone) {
+    let accesses = changes.clone().map(|it| RowAccess { table: it.table, key: it.key, insert_partition: None });
+    replica.get_store().prefetch_rows(accesses);
+    replica.get_router().prefetch_lookups(replica.get_store(), changes);
 }
 
 fn add_logged_change(mapping: &TableMapping, writer: &mut LogWriter, stream: StreamId, change: Change<'_>) {

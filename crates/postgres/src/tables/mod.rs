@@ -11,6 +11,7 @@ mod backfill;
 mod contention;
 mod converter;
 mod copy;
+mod large_writes;
 mod layout;
 mod membership;
 mod switch;
@@ -19,15 +20,15 @@ mod writes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use livejoin_data::{Bump, TableId};
-use livejoin_writer::{LogWriter, Replica, RowAccess, UpcomingChange};
+use livejoin_data::{Bump, Schema, TableId, WaitingStreams};
+use livejoin_writer::{LogWriter, Replica, UpcomingChange};
 use pg_walstream::ColumnInfo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::backfill::CopySnapshot;
 pub(crate) use self::converter::{PackedChange, RowConverters};
 pub(crate) use self::copy::CopiedRow;
-use self::copy::TableCopy;
+use self::copy::{TableCopy, prefetch_changes};
 pub(crate) use self::switch::TableIds;
 use crate::decoder::{Change, Commit, TransactionId};
 use crate::event_trigger::parse_reports;
@@ -337,9 +338,11 @@ impl Tables {
                 }
             }
         }
-        let accesses = upcoming.iter().map(|it| RowAccess { table: it.table, key: it.key, insert_partition: None });
-        replica.get_store().prefetch_rows(accesses);
-        replica.get_router().prefetch_lookups(replica.get_store(), upcoming.into_iter());
+        prefetch_changes(replica, upcoming.iter().copied());
+        for copy in &self.copies {
+            let keys = upcoming.iter().filter(|change| change.table == copy.id).map(|change| change.key);
+            copy.list_spilled_writes().for_each(|writes| writes.prefetch_keys(keys.clone()));
+        }
     }
 
     /// `continue_writes` must follow until it returns `None`.
@@ -409,8 +412,8 @@ impl Tables {
         }
     }
 
-    /// Must precede the deploy before `commit`.
-    pub fn prepare_commit(&mut self, replica: &mut Replica, commit: &Commit) {
+    /// Must precede the deploy before `commit`, which also gets up to `slice_row_count` unapplied writes of each table.
+    pub fn prepare_commit(&mut self, replica: &mut Replica, commit: &Commit, slice_row_count: usize) {
         let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
         let (xid, mut has_changed) = (commit.transaction_id, false);
         if self.check.unreported_rollback_xids.contains(&xid) {
@@ -434,6 +437,27 @@ impl Tables {
             let is_missed = has_passed_catalog && copy.has_unreported_partition();
             if is_missed { Err("the event trigger did not report a new partition".to_owned()) } else { Ok(()) }
         });
+        if self.copies.iter().any(TableCopy::has_footprint) {
+            self.prepare_large_writes(replica, xid, slice_row_count);
+        }
+    }
+
+    fn prepare_large_writes(&mut self, replica: &Replica, xid: u32, slice_row_count: usize) {
+        for copy in &mut self.copies {
+            self.is_deploy_due |= copy.prepare_large_writes(replica, xid, slice_row_count);
+        }
+        let writes = self.copies.iter().flat_map(|copy| copy.list_buffered_writes(xid));
+        let moves = replica.get_router().list_moves(replica.get_store(), writes);
+        for copy in &mut self.copies {
+            self.is_deploy_due |= copy.follow_moves(replica, &moves);
+        }
+    }
+
+    /// Returns the streams of `schema` that unapplied writes may change.
+    pub fn list_waiting_streams(&self, schema: &Schema) -> Vec<WaitingStreams> {
+        let deployed_copies = self.copies.iter().filter(|copy| schema.get_table(copy.id).is_some());
+        let footprints = deployed_copies.flat_map(TableCopy::list_unapplied_footprints);
+        footprints.flat_map(|footprint| footprint.list_streams(schema)).collect()
     }
 
     /// `continue_writes` must follow until it returns `None`.
@@ -441,7 +465,7 @@ impl Tables {
         let xid = commit.transaction_id;
         self.transactions.committed_xids.extend(self.transactions.open_relation_ids.remove(&xid).map(|_| xid));
         for copy in &mut self.copies {
-            copy.start_commit(commit);
+            self.is_deploy_due |= copy.start_commit(commit);
             self.is_deploy_due |= copy.finish_collation_change(commit);
         }
     }

@@ -179,7 +179,7 @@ impl Tables {
     /// Returns whether the target has become the current mapping.
     pub fn switch_copies(&mut self, replica: &mut Replica) -> bool {
         let is_ready = |mapping: &Arc<TableMapping>| match self.find_copy(&mapping.table.name, false) {
-            Some(copy) => copy.find_wait_reason().is_none(),
+            Some(copy) => self.can_switch_to(copy),
             None => self.find_copy_cause(mapping).is_none() || self.is_left_waiting(mapping),
         };
         if self.mappings.target.as_ref().is_some_and(|target| !target.tables.iter().all(is_ready)) {
@@ -209,9 +209,15 @@ impl Tables {
         self.make_copies_live(replica, |copy| has_mapping(copy, current.find_table(copy.get_name())));
     }
 
+    /// The routings of the live copy pass to `staged`, so they must have all committed writes.
+    fn can_switch_to(&self, staged: &TableCopy) -> bool {
+        let live = self.find_copy(staged.get_name(), true);
+        staged.find_wait_reason().is_none() && live.is_none_or(|live| live.list_unapplied_footprints().next().is_none())
+    }
+
     fn make_copies_live(&mut self, replica: &mut Replica, is_selected: impl Fn(&TableCopy) -> bool) {
         while let Some(copy) =
-            self.copies.iter().find(|copy| !copy.is_live && copy.find_wait_reason().is_none() && is_selected(copy))
+            self.copies.iter().find(|copy| !copy.is_live && self.can_switch_to(copy) && is_selected(copy))
         {
             let (id, name) = (copy.id, copy.get_name().to_owned());
             tracing::info!(
@@ -238,7 +244,7 @@ impl Tables {
         }
     }
 
-    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, and clears
+    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings and waiting streams, and clears
     /// `is_deploy_due`.
     pub fn take_application(
         &mut self,
@@ -268,8 +274,12 @@ impl Tables {
         schema.complete_position = if has_new_table { position } else { deployed_schema.complete_position };
         schema.upstream_forks.clone_from(&deployed_schema.upstream_forks);
         schema.proven_loss = deployed_schema.proven_loss;
-        let old_schema =
-            Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) };
+        let old_schema = Schema {
+            routings: Vec::new(),
+            replicated_routes: Vec::new(),
+            waiting_streams: Vec::new(),
+            ..Schema::clone(deployed_schema)
+        };
         let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();
         if self.is_refusal_delayed && has_same_queries {
             schema = self.suspend_refused_queries(deployed, &old_schema, schema);
@@ -306,13 +316,16 @@ impl Tables {
         let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
         let collation_reason =
             copy.revision.collation_change_lsn.map(|_| "the definition of a column may have changed");
-        copy.find_wait_reason().or(collation_reason).or(is_altered.then_some("an open transaction has altered it"))
+        copy.find_table_wait_reason()
+            .or(collation_reason)
+            .or(is_altered.then_some("an open transaction has altered it"))
     }
 
     /// Returns why queries wait, by the name of the table.
     pub fn list_waiting_tables(&self) -> BTreeMap<String, String> {
         let describe_table = |mapping: &Arc<TableMapping>| {
-            let reason = self.find_wait_reason(&mapping.table.name)?;
+            let name = &mapping.table.name;
+            let reason = self.find_wait_reason(name).or_else(|| self.find_copy(name, true)?.find_wait_reason())?;
             let cause = mapping.problem.clone().or_else(|| self.find_copy_cause(mapping));
             Some((mapping.table.name.clone(), cause.map_or(reason.to_owned(), |cause| format!("{reason}: {cause}"))))
         };

@@ -3,17 +3,14 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use livejoin_data::TableId;
-use livejoin_writer::RowStore;
-
+use super::large_writes::CommittedRows;
 use crate::decoder::TransactionId;
 use crate::visibility::is_xid_before;
 
 /// What a row is charged besides its key and values.
 pub(super) const ROW_OVERHEAD_BYTES: usize = 64;
 
-/// The new row of a key, or `None` if it is deleted.
-pub(super) type Write = Option<Vec<u8>>;
+pub(super) type Write = livejoin_writer::RowWrite;
 
 #[derive(Default)]
 pub(super) struct TableWrites {
@@ -32,22 +29,28 @@ struct UndoEntry {
     previous: Option<Write>,
 }
 
+pub(super) struct RedoEntry {
+    pub writer: TransactionId,
+    pub key: Vec<u8>,
+    /// `None` if the key has its committed row again.
+    pub write: Option<Write>,
+}
+
 fn count_bytes(key: &[u8], write: &Write) -> usize {
     ROW_OVERHEAD_BYTES + key.len() + write.as_ref().map_or(0, Vec::len)
 }
 
 impl TableWrites {
     /// Returns the row as the transaction sees it.
-    pub fn get_row<'a>(&'a self, store: &'a RowStore, table: TableId, key: &[u8]) -> Option<Cow<'a, [u8]>> {
+    pub fn get_row<'a>(&'a self, rows: CommittedRows<'a>, key: &[u8]) -> Option<Cow<'a, [u8]>> {
         match self.rows.get(key) {
             Some(write) => write.as_deref().map(Cow::Borrowed),
-            None => store.get_row(table, key).map(|stored| stored.row),
+            None => rows.get_row(key),
         }
     }
 
-    pub fn write_row(&mut self, store: &RowStore, table: TableId, writer: TransactionId, key: Vec<u8>, write: Write) {
-        let is_stored =
-            !self.is_contending && store.get_row(table, &key).map(|stored| stored.row).as_deref() == write.as_deref();
+    pub fn write_row(&mut self, rows: CommittedRows<'_>, writer: TransactionId, key: Vec<u8>, write: Write) {
+        let is_stored = !self.is_contending && rows.get_row(&key).as_deref() == write.as_deref();
         // An update of columns that no query reads ends here.
         if is_stored && !self.rows.contains_key(&key) {
             return;
@@ -68,6 +71,19 @@ impl TableWrites {
             self.rows.insert(key, write);
         }
         previous
+    }
+
+    /// Returns writes that have the same effect, also after `abort_subtransaction`, for the transaction `xid`.
+    pub fn into_redo_entries(mut self, xid: u32) -> Vec<RedoEntry> {
+        let mut entries = Vec::new();
+        while let Some(UndoEntry { subtransaction_xid, key, previous }) = self.undo_entries.pop() {
+            let write = self.replace_write(key.clone(), previous);
+            entries.push(RedoEntry { writer: TransactionId { xid, subtransaction_xid }, key, write });
+        }
+        let writer = TransactionId { xid, subtransaction_xid: xid };
+        entries.extend(self.rows.into_iter().map(|(key, write)| RedoEntry { writer, key, write: Some(write) }));
+        entries.reverse();
+        entries
     }
 
     /// Undoes the writes of the subtransaction `xid` and of its descendants, which have later ids.

@@ -51,7 +51,7 @@ impl Deployment {
         for table in Table::ALL {
             table_ids[table as usize] = schema.find_table(&table.get_name()).expect("the catalog has the table").id.0;
         }
-        let has_waiting_table = schema.tables.iter().any(|table| table.wait_reason.is_some());
+        let has_waiting_table = schema.list_waiting_tables().next().is_some();
         Self { table_ids, has_waiting_table, ..Self::UPSTREAM.describe_application(&application) }
     }
 

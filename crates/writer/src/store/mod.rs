@@ -76,6 +76,11 @@ impl RowStore {
         Self { seed, tables: BTreeMap::new(), codec: Arc::default(), medium: Medium::Memory(None) }
     }
 
+    /// Creates a store without tables in the same medium.
+    pub(crate) fn create_sibling(&self) -> Self {
+        Self { medium: self.medium.clone(), ..Self::new(self.seed) }
+    }
+
     /// Makes the tables that are created from now on take their memory from `source` while it has any.
     pub(crate) fn set_slab_source(&mut self, source: SlabSource) {
         if let Medium::Memory(slab_source) = &mut self.medium {
