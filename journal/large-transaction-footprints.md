@@ -36,3 +36,8 @@ A deploy makes each gateway bind all its subscriptions again, so after the commi
 - A source that loses its connection or its role between the commit and the last slice copies the table. So does a `TRUNCATE` in that time.
 - A large `TRUNCATE`, and a transaction during the copy of its table, still use the stage, and delay the whole table.
 - If PostgreSQL does not report the rollback of a savepoint, the table is copied at the commit.
+
+## Result and next steps
+
+One run of `measure_postgres_path.py` on a shared machine had an `update_delay_ratio` of 0.22: 0.97 s, against 4.5 s for `pg_recvlogical`. Its board reads no changed column, so it did not wait.
+How long a changed partition waits is not measured. The whole suite, the simulation on this base and an independent test are still to be run.

@@ -67,8 +67,8 @@ No run on an idle machine exists, so **no gain in commits per second is establis
 of `measure_postgres_path.py` took 81 µs of CPU time per commit, 49 of them on the commit stage, which also takes a share of the reads. The earlier design took 54 to 76 µs in all, at other
 loads. The ratios of that script on an idle machine come first.
 
-One whole run of that script with the patch below, on four cores that also ran PostgreSQL, at a load average of 33, had right results. It drained 18,900 commits/s: a `drain_ratio` of 1.5,
-which **misses 0.6** and is no better than the 1.0 to 1.5 of the earlier design there. Its `update_delay_ratio` was 0.22 (0.97 s against 4.5 s), which needs the patch.
+One whole run of that script with [footprints](large-transaction-footprints.md), on four cores that also ran PostgreSQL, at a load average of 33, had right results. It drained 18,900 commits/s: a `drain_ratio` of 1.5,
+which **misses 0.6** and is no better than the 1.0 to 1.5 of the earlier design there. Its `update_delay_ratio` was 0.22 (0.97 s against 4.5 s).
 
 An independent model ran two histories against it, with caches of 16 KiB, TOAST values, key changes, DDL, large transactions, kills, pauses and a round trip of 40 ms. It found no fault.
 The throughput of the small receive buffer over a link with delay is not measured.
@@ -77,5 +77,3 @@ The throughput of the small receive buffer over a link with delay is not measure
 
 1. The commit stage still missed the cache on slots that it had prefetched 2,048 events earlier. Try 512 events, or a second prefetch for every 64.
 2. Compress inserted rows on the session's thread (2 µs per commit under load), and pass a found row from the buffer to the router and the write. A key is still looked up four times, from the cache.
-3. `experiments/large-transaction-footprints.patch` lets a large transaction delay only the streams that it changes, and fixes N220. It has its own journal entry. Its property tests and 25 tests of
-   large and streamed transactions on PostgreSQL pass, and the simulation passed before its last rebase. It lacks a run of the whole suite and an independent test.

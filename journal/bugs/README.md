@@ -235,7 +235,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N176 | fixed | [overlapping migrations share one timeout](N176-shared-migration-timeout.md) |
 | N190 | fixed | [the demo's panel takes the focus from a field that is being typed in](N190-late-focus-in-the-demo.md) |
 | N200 | **partly fixed** | [a tab tried the other gateways of a lost machine](N200-gateways-of-a-lost-machine.md) |
-| N220 | **partly fixed** | [commits are applied against rolled-back rows](N220-commit-beside-rolled-back-stage.md) |
+| N220 | fixed | [commits are applied against rolled-back rows](N220-commit-beside-rolled-back-stage.md) |
 | N221 | fixed | [the WAL proof passes a promotion](N221-proof-passes-promotion.md) |
 | N222 | fixed | [a commit without surviving rows becomes the anchor](N222-rolled-back-anchor.md) |
 | N223 | fixed | [a transaction that a crash has ended stalls its table](N223-crashed-transaction.md) |
