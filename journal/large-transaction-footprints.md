@@ -4,7 +4,7 @@
 
 A transaction above 50,000 rows was applied to the source's rows while it was open. Routes were then resolved through uncommitted rows, so every query of a routed
 table waited from then until the log had all rows: 16 to 53 s for an `UPDATE` of 1.24M rows. It had no before-images, so a rollback cost a copy of the
-table ([N220](N220-commit-beside-rolled-back-stage.md)).
+table ([N220](bugs/N220-commit-beside-rolled-back-stage.md)).
 
 ## Options
 

@@ -7,7 +7,7 @@ While a staged transaction stayed open after an unreported rollback, another one
 the commit, but the row locks are released at once.
 
 **Fix.** Open transactions are tested before every batch. At first that discarded the table, which then waited for the transaction to end. Now a large
-transaction [stays apart from the rows](large-transaction-footprints.md) until its commit, so its rollbacks concern no other commit.
+transaction [stays apart from the rows](../large-transaction-footprints.md) until its commit, so its rollbacks concern no other commit.
 
 **Tests.** `apply_no_commit_against_the_staged_rows_of_a_rolled_back_savepoint`, `deliver_a_commit_beside_an_open_transaction_whose_staged_savepoint_was_rolled_back`
 and `undo_a_staged_savepoint_and_delay_only_the_changed_partition`.
