@@ -36,9 +36,12 @@ commit for a reader that discards a backlog of 100,000 commits, on a shared mach
 | Pauses of 3 ms, `SO_RCVBUF` of 32 KiB | 26, 32, 33 |
 | Pauses of 10 ms, `SO_RCVBUF` of 32 KiB | 17, 18, 18 |
 
-So a stream above 8 MB/s gets pauses of 10 ms, which adds about 4 ms to its latency. The buffer grows with the round trip of the connect, and a burst ends only at
+So a stream above 8 MB/s gets pauses of 10 ms, which adds about 4 ms to its latency. A burst ends only at
 a message that was not queued, so that a distant server is not limited to one window per pause. A buffer of 8 KiB stalled the connection, since it is below the
 segment size of loopback.
+
+The small buffer is only for loopback. We first sized it by the round trip of the connect. Across a veth pair, the kernel then dropped segments, and five drains of 15 MiB took
+0.3, 0.3, 2.0, 36 and 36 s at an MTU of 1,500. With the kernel's own size, six took 0.22 to 0.36 s.
 
 ## What lost
 
@@ -71,7 +74,6 @@ One whole run of that script with [footprints](large-transaction-footprints.md),
 which **misses 0.6** and is no better than the 1.0 to 1.5 of the earlier design there. Its `update_delay_ratio` was 0.22 (0.97 s against 4.5 s).
 
 An independent model ran two histories against it, with caches of 16 KiB, TOAST values, key changes, DDL, large transactions, kills, pauses and a round trip of 40 ms. It found no fault.
-The throughput of the small receive buffer over a link with delay is not measured.
 
 ## Next steps
 

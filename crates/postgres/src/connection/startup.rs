@@ -1,7 +1,6 @@
 //! Opens a session: chooses the host, negotiates TLS, and authenticates.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,10 +19,9 @@ use super::parameters::{Host, Parameters};
 use super::tls::{compute_channel_binding, connect_tls};
 use super::wire::Wire;
 
-/// The receive buffer of a replication connection holds one round trip at this rate, which exceeds a walsender's. See
-/// `ReadPacer`. A larger buffer than `STREAM_BUFFER_BYTES` would gain nothing, so the kernel then chooses it.
-const STREAM_BYTES_PER_MICROSECOND: usize = 80;
-const STREAM_BUFFER_BYTES: RangeInclusive<usize> = 32 << 10..=128 << 10;
+/// The receive buffer of a replication connection on loopback: see `ReadPacer`. On a network, the kernel chooses the size,
+/// since a fixed one would limit the rate to one window per round trip, and drop segments of the initial window.
+const LOOPBACK_STREAM_BUFFER_BYTES: usize = 32 << 10;
 
 /// Unlike libpq's, these defaults notice a dead peer within about 15 s.
 const CONNECT_TIMEOUT_S: u32 = 10;
@@ -135,12 +133,10 @@ impl Startup<'_> {
 
     async fn connect_socket(&self) -> Result<TcpStream> {
         let addresses = Vec::from_iter(lookup_host((self.host.address.as_str(), self.host.port)).await?);
-        let started_at = std::time::Instant::now();
         let socket = TcpStream::connect(&addresses[..]).await?;
-        let window_bytes = started_at.elapsed().as_micros() as usize * STREAM_BYTES_PER_MICROSECOND;
         let is_replication = self.settings.iter().any(|(name, value)| *name == "replication" && value == "database");
-        if is_replication && window_bytes <= *STREAM_BUFFER_BYTES.end() {
-            SockRef::from(&socket).set_recv_buffer_size(window_bytes.max(*STREAM_BUFFER_BYTES.start()))?;
+        if is_replication && socket.peer_addr()?.ip().is_loopback() {
+            SockRef::from(&socket).set_recv_buffer_size(LOOPBACK_STREAM_BUFFER_BYTES)?;
         }
         socket.set_nodelay(true)?;
         // A value of 0 selects the system's default.

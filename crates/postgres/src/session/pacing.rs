@@ -1,8 +1,8 @@
 //! Decides when the replication socket is read. journal/source-pipeline.md has the measurements.
 //!
 //! The walsender flushes each message. While the receive window is open, each is a packet, which doubles its CPU time.
-//! While the window is closed, its kernel only appends to the send buffer. So a busy stream is read in bursts: the small
-//! receive buffer of a replication connection fills early in each pause.
+//! While the window is closed, its kernel only appends to the send buffer. So a busy stream is read in bursts: on loopback,
+//! the small receive buffer of a replication connection fills early in each pause.
 //!
 //! A burst lasts until the newest message has not been queued, which its send time shows. So a link that needs many round
 //! trips for a burst is read without pauses.
