@@ -23,7 +23,7 @@ all are present, and are otherwise dropped when no merge or copy runs. Copies an
 A stateless cursor for copies was considered and dropped, since compaction at the source invalidates it. The source keeps the
 captured blocks instead, and waits for the peer after each file.
 
-[The figures](../docs/reference/log.md#large-streams) are for all changes together; they were not measured separately.
+[The figures](../docs/internals/log.md#large-streams) are for all changes together; they were not measured separately.
 
 ## What failed
 

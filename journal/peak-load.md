@@ -120,7 +120,7 @@ on another set of machines.
 **The acknowledgement misses its target on this network.** It takes seven network hops in sequence, and one round trip
 alone has a p99 near the target. In a sample of seed 201, the quorum of parts took 7 ms and the commit record 10 ms on average, of which
 the two disk writes are 2 to 3 ms. The primary's serial thread was 49% busy and its machine's tunnel 100%, at 155 MB/s.
-On loopback [the write path alone](../docs/reference/log.md#the-write-path) meets the goal.
+On loopback [the write path alone](../docs/benchmarks/components.md#the-write-path) meets the goal.
 
 Seed 204 missed the delivery target by 2 ms, and its acknowledgements took twice as long throughout, with the same CPU use.
 [Direct comparisons](#the-slow-acknowledgements-of-seed-204) attribute the median to the machines, but do not exclude a worse tail.

@@ -73,7 +73,7 @@ It rose, with both schemas. One run each, with `--warmup 380 --duration 20`:
 
 ## With fan-out routings
 
-The [figures at scale 0.25](../docs/reference/routing.md#adding-engines) come from a quiet machine, but from one run each. Memory is now within twice the default schema's. Cores
+The [figures at scale 0.25](../docs/benchmarks/components.md#adding-engines) come from a quiet machine, but from one run each. Memory is now within twice the default schema's. Cores
 are at that target with 4 engines, and miss it by 3% with 8 and by 14% with 16. Doubling the engines leaves 66 to 74%, against a target of 60%.
 
 - A fit of `a + b / n` to the runs with 4 and 16 engines gives each engine a fixed 0.24 cores and 850 MiB, against 0.06 cores and 435 MiB with the default schema.

@@ -15,7 +15,7 @@ are absent. Nothing needs an order, an old version or durability, since the log 
 
 | Option | Outcome |
 | --- | --- |
-| The engines' store | Not built (reasoning). Its reads are asynchronous and see a base that is older than the history, so each dependent read of a commit would suspend it, and a second structure would have to hold the changes since. [Its costs](../docs/reference/storage.md#costs) are no lower than those below |
+| The engines' store | Not built (reasoning). Its reads are asynchronous and see a base that is older than the history, so each dependent read of a commit would suspend it, and a second structure would have to hold the changes since. [Its costs](../docs/benchmarks/components.md#an-engines-store) are no lower than those below |
 | Only the rows on disk, with the indexes in memory | Not built (arithmetic). Index and addresses take 17 bytes per row, and each child index 12: 1.4 GiB with one routing |
 | A memory-mapped file | Not built. A full disk is a `SIGBUS`, corruption is a wrong row, and the simulation cannot run it |
 | An embedded LSM tree (`fjall` 3.1, default settings) | Measured. It stalls for up to 0.7 s with ascending keys, and a load of random keys, such as UUIDs, costs 20 times as much. It would also need a second entry per row to list a stream, and could not run in the simulation |

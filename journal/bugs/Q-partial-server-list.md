@@ -1,9 +1,9 @@
 # A primary whose list of log servers lacked the leader never became active
 
-**Found by** an independent model that tested the product, as a lead.
+**Found by** an independent model that tested the product and suspected it.
 
-**Symptom.** It was ready, and answered every transaction with "this primary is a standby". A reordered list, which the lead also
-named, worked.
+**Symptom.** It was ready, and answered every transaction with "this primary is a standby". A reordered list, which it also
+suspected, worked.
 
 **Cause.** Its reader took the list of servers from the log, but its writer did so only with an epoch, which only the leader grants.
 

@@ -1,6 +1,7 @@
 # Bugs
 
-A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../docs/known-issues.md) describes what is open.
+A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../docs/known-issues.md) describes what is open, and
+[Limits](../../docs/limits.md) what remains of those that count as a limit.
 
 | ID | State | Bug |
 | --- | --- | --- |
@@ -81,7 +82,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
 | H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
 | H23 | fixed | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
-| H24 | **partly fixed** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
+| H24 | limit | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
 | H25 | fixed | [a periodic `TRUNCATE` starves a reload](H25-truncation-starves-reload.md) |
 | H26 | fixed | [a snapshot deadlocks with a migration](H26-snapshot-deadlock.md) |
 | H27 | fixed | [a source keeps a connection whose backend is gone](H27-lost-backend.md) |
@@ -122,20 +123,20 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | K1 | limit | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
 | K2 | fixed | [drains time out in a rolling restart of engines](K2-drain-timeout.md) |
 | K3 | fixed | [one engine fails beside a healthy replica](K3-failure-beside-a-healthy-replica.md) |
-| K4 | **open** | [whole resets miss the 2 s limit on a slow link](K4-whole-resets.md) |
-| K5 | **partly fixed** | [tabs waited during a rolling restart of full gateways](K5-full-gateways.md) |
+| K4 | limit | [whole resets miss the 2 s limit on a slow link](K4-whole-resets.md) |
+| K5 | limit | [tabs waited during a rolling restart of full gateways](K5-full-gateways.md) |
 | K6 | fixed | [a standby that is behind takes over](K6-lagging-standby.md) |
 | K7 | **open** | [a cold start takes longer than its limit at peak](K7-cold-start.md) |
-| K8 | **open** | [two lagging replicas of one shard stop all commits](K8-two-lagging-replicas.md) |
+| K8 | limit | [two lagging replicas of one shard stop all commits](K8-two-lagging-replicas.md) |
 | K9 | fixed | [a query that is deployed during a resume gets a reset](K9-deploy-during-a-past-read.md) |
 | K10 | fixed | [an impostor can ask for the password in clear text](K10-cleartext-password.md) |
 | K11 | fixed | [tokens without TLS, secrets in the process list, and demo controls without a login](K11-exposed-secrets.md) |
-| K12 | **open** | [a stopped source keeps WAL until the disk is full](K12-unlimited-slot.md) |
+| K12 | limit | [a stopped source keeps WAL until the disk is full](K12-unlimited-slot.md) |
 | K13 | fixed | [one-shot queries and reconnects have no rate limit](K13-admission-rate.md) |
-| K14 | **partly fixed** | [one lagging view holds its connection](K14-lagging-view.md) |
+| K14 | limit | [one lagging view holds its connection](K14-lagging-view.md) |
 | K15 | fixed | [fetch answers counted toward no limit of a gateway](K15-fetch-answers.md); [freeing views stalled an engine](K15-freeing-views.md) |
 | K16 | fixed | [engines that join together load a multiple of their share](K16-many-joining-engines.md) |
-| K17 | **partly fixed** | [a paused source delays PostgreSQL's fast shutdown](K17-paused-source-delays-shutdown.md) |
+| K17 | limit | [a paused source delays PostgreSQL's fast shutdown](K17-paused-source-delays-shutdown.md) |
 | K18 | fixed | [rows with the same 64-bit id were merged](K18-row-id-collision.md) |
 | K19 | **partly fixed** | [a change of owner or a `TRUNCATE` copies the table](K19-owner-and-rewrite.md) |
 | F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
@@ -164,20 +165,20 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N31 | fixed | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
 | N32 | fixed | [a standby checks queries that a deploy has replaced](N32-standby-checks-replaced-queries.md) |
 | N33 | fixed | [a collation in an inaccessible schema stops all queries](N33-inaccessible-collation.md) |
-| N34 | **partly fixed** | [a migration in two transactions ends subscriptions](N34-migration-in-two-transactions.md) |
+| N34 | limit | [a migration in two transactions ends subscriptions](N34-migration-in-two-transactions.md) |
 | N40 | fixed | [a deploy of another fan-out route hangs every primary](N40-deploy-spins-primaries.md) |
 | N41 | fixed | [the routed copies of one transaction exceed the log's buffer](N41-copies-exceed-log-buffer.md) |
 | N42 | fixed | [a move of large rows costs the primary its lease](N42-large-rows-lose-lease.md) |
 | N43 | fixed | [a refused rewind withdraws routings](N43-refused-rewind-withdraws-routings.md) |
 | N44 | fixed | [the switch to or from a routing resets with `query_changed`](N44-routing-switch-resets.md) |
 | N45 | fixed | [a deployed column definition reset no query](N45-deployed-constraint.md) |
-| N46 | **partly fixed** | [a healthy gateway closes its connections during other nodes' faults](N46-cut-off-gateway-disconnects.md) |
+| N46 | limit | [a healthy gateway closes its connections during other nodes' faults](N46-cut-off-gateway-disconnects.md) |
 | N60 | fixed | [a first result was below the previous connection's version](N60-removed-resume.md) |
 | N61 | fixed | [waitForVersion confirmed a commit below a fork that the client had seen](N61-wait-below-seen-fork.md) |
 | N62 | documented cost | [an outdated guard withholds unguarded queries](N62-outdated-guard-withholds-queries.md) |
 | N63 | fixed | [obsolete sync requests withheld every subscribe](N63-obsolete-syncs.md) |
 | N70 | fixed | [primaries served an empty database after a restore that could not open its file](N70-restore-of-unreadable-header.md) |
-| N71 | **partly fixed** | [running engines ignore a log that was restored to one server](N71-restore-to-one-server.md) |
+| N71 | limit | [running engines ignore a log that was restored to one server](N71-restore-to-one-server.md) |
 | N72 | fixed | [a restore onto a used timeline number confirms a lost commit](N72-reused-timeline.md) |
 | N73 | fixed | [a blocked primary keeps its lease while clients retry](N73-blocked-primary-keeps-lease.md) |
 | N74 | fixed | [stalled uploads delay complete requests above 256 KiB](N74-stalled-uploads-delay-long-bodies.md) |
@@ -255,7 +256,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
-| N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
+| N302 | limit | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
 | N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
@@ -266,7 +267,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
 | N361 | fixed | [a large result alternates between the replicas](N361-result-alternates-between-replicas.md) |
 | N362 | fixed | [a gateway behind a slow link declares itself cut off](N362-slow-link-counts-as-isolation.md) |
-| N363 | **partly fixed** | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
+| N363 | limit | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
 | N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
 | N381 | fixed | [results after `fetchRows` could be older than its answer](N381-version-of-a-one-shot-answer.md) |
 | N382 | fixed | [a hook without parameters ended all subscriptions](N382-undefined-hook-parameters.md) |
@@ -324,7 +325,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N742 | fixed | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
 | N743 | fixed | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | fixed | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
-| N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
+| N762 | limit | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | **partly fixed** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
@@ -381,7 +382,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N632 | fixed | [a new commit gets `rewound` until a restored log forks](N632-new-commit-before-a-requested-fork.md) |
 | N633 | fixed | [a restore reported success although it had restored nothing](N633-restore-succeeds-without-records.md) |
 | N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |
-| N563 | **open** | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |
+| N563 | limit | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |
 | N564 | fixed | [a pattern operator before a concatenation was grouped differently](N564-pattern-operator-precedence.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
@@ -390,7 +391,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N641 | fixed | [`check` accepted guards on a part of a list, or without a table](N641-subset-guards-that-leak.md) |
 | N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
 | N653 | fixed | [a gateway never became ready at a round trip of 400 ms](N653-distant-gateway-never-starts.md) |
-| N654 | **open** | [the retry of a slow failure delays its whole connection](N654-retry-delays-its-connection.md) |
+| N654 | limit | [the retry of a slow failure delays its whole connection](N654-retry-delays-its-connection.md) |
 | N670 | fixed | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
 | N671 | fixed | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |

@@ -1,4 +1,4 @@
-//! Runs the procedures of docs/reference/operations.md and the operator's view on real processes, under traffic.
+//! Runs the procedures of docs/guide and the operator's view on real processes, under traffic.
 
 mod backup;
 mod clock;

@@ -52,7 +52,7 @@ fn route_the_quickstart_without_configuration() {
          INSERT INTO issues VALUES (1, 1, 'first');
          ANALYZE;",
     );
-    let page = include_str!("../../../../docs/reference/postgres.md");
+    let page = include_str!("../../../../README.md");
     let query_sql = page.split("-- name: board\n").nth(1).unwrap().split(';').next().unwrap();
     let directory = TempDir::new().unwrap();
     write_query(directory.path(), query_sql);
