@@ -12,7 +12,6 @@ use super::{DatabaseAddress, emit_marker};
 /// Of the physical slot, and of the connection that uses it.
 const STANDBY_NAME: &str = "standby";
 
-/// The worker that synchronizes slots sleeps for up to 30 s.
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -60,6 +59,8 @@ pub(super) async fn wait_for_slot(address: &DatabaseAddress, primary_client: &Cl
         while client.query("SELECT FROM pg_replication_slots WHERE synced AND NOT temporary", &[]).await?.is_empty() {
             primary_client.batch_execute("SELECT pg_log_standby_snapshot()").await?;
             emit_marker(primary_client).await?;
+            // The signal wakes the worker that synchronizes slots, which otherwise sleeps for up to 30 s.
+            client.batch_execute("SELECT pg_reload_conf()").await?;
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
