@@ -118,6 +118,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The fault schedules on one machine](fault-schedules-on-one-machine.md)
 - [A commit is confirmed by its identity](commit-identity.md)
 - [Reviewing the code](code-review.md)
+- [Test tiers and the duration of CI](test-tiers.md)
 
 ## Bugs
 
