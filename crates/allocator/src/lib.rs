@@ -4,6 +4,8 @@
 //! not a small power of two, so a full class takes the next one: 192 bytes take 224, and 64 KiB take 80 KiB. This
 //! allocator uses it only for alignments that `mi_malloc` does not guarantee (journal/operators.md).
 
+#[cfg(target_os = "linux")]
+mod prefault;
 mod usage;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -12,6 +14,8 @@ use std::time::Duration;
 
 use libmimalloc_sys as ffi;
 
+#[cfg(target_os = "linux")]
+pub use crate::prefault::start_prefault_thread;
 use crate::usage::count_bytes;
 pub use crate::usage::get_allocated_bytes;
 
@@ -22,7 +26,7 @@ const NATURAL_ALIGNMENT_MAX: usize = 16;
 const PURGE_DELAY_OPTION: ffi::mi_option_t = 15;
 /// `mi_option_minimal_purge_size`, in KiB.
 const MINIMAL_PURGE_SIZE_OPTION: ffi::mi_option_t = 44;
-const HUGE_PAGE_KIB: std::ffi::c_long = 2048;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Allocator;
 
@@ -34,8 +38,10 @@ fn is_naturally_aligned(size: usize, alignment: usize) -> bool {
 /// Counts `added_bytes` unless the allocation of `block` has failed.
 #[inline]
 fn count_block(block: *mut c_void, added_bytes: isize) -> *mut u8 {
-    if !block.is_null() {
-        count_bytes(added_bytes);
+    // The ends of batches sample the blocks by which the heap grows.
+    if !block.is_null() && count_bytes(added_bytes) {
+        #[cfg(target_os = "linux")]
+        prefault::request_next_page(block.addr(), added_bytes as usize);
     }
     block.cast()
 }
@@ -122,7 +128,7 @@ pub fn retain_freed_memory(duration: Option<Duration>) {
 /// translations (journal/disk-cost.md). Call this before any thread starts.
 pub fn retain_huge_pages() {
     // SAFETY: the function only writes an entry of a table of options, which no other thread is reading yet.
-    unsafe { ffi::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, HUGE_PAGE_KIB) };
+    unsafe { ffi::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as std::ffi::c_long) };
 }
 
 /// Makes the calling thread's empty pages available to the other threads, and then to the kernel.

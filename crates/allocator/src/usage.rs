@@ -31,12 +31,16 @@ pub fn get_allocated_bytes() -> usize {
     TOTAL_BYTES.load(Ordering::Relaxed).max(0) as usize
 }
 
+/// Returns whether `change` has ended a batch.
 #[inline]
-pub(crate) fn count_bytes(change: isize) {
-    match UNFLUSHED_BYTES.get().wrapping_add(change) {
-        byte_count if (-BATCH_BYTES..BATCH_BYTES).contains(&byte_count) => UNFLUSHED_BYTES.set(byte_count),
-        _ => flush_bytes(change),
+pub(crate) fn count_bytes(change: isize) -> bool {
+    let byte_count = UNFLUSHED_BYTES.get().wrapping_add(change);
+    let is_batch_full = !(-BATCH_BYTES..BATCH_BYTES).contains(&byte_count);
+    match is_batch_full {
+        true => flush_bytes(change),
+        false => UNFLUSHED_BYTES.set(byte_count),
     }
+    is_batch_full
 }
 
 #[cold]

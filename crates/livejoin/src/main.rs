@@ -56,6 +56,10 @@ fn main() -> ExitCode {
     let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);
     let result = arguments.logging.install_subscriber(node_name.map(String::as_str)).and_then(|()| {
         raise_descriptor_limit();
+        #[cfg(target_os = "linux")]
+        if node_name.is_some() {
+            livejoin_allocator::start_prefault_thread()?;
+        }
         livejoin_runtime::block_on_local(commands::run_command(arguments.command, &arguments.logging))
     });
     match result {
