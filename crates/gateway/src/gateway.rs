@@ -618,9 +618,10 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         self.enqueue_woken_connections();
         self.serve_queued_connections();
         self.sweep_connections();
-        self.services.engines.poll(environment);
+        let has_routing_work = self.services.engines.poll(environment);
         self.enqueue_woken_connections();
-        if !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now) {
+        if has_routing_work || !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now)
+        {
             return self.services.now;
         }
         self.services.output.clear_json_cache();

@@ -209,7 +209,8 @@ impl Engines {
     }
 
     /// Routes views and sends requests.
-    pub fn poll(&mut self, environment: &mut dyn Environment) {
+    /// Returns whether work remains.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> bool {
         let mut moves = std::mem::take(&mut self.moves);
         moves.route_views(environment, self);
         self.moves = moves;
@@ -217,6 +218,7 @@ impl Engines {
             self.views.send_fetches(environment, &mut self.links, self.config.max_fetches_in_flight.into());
         self.metrics.fetches.inc_by(fetch_count as u64);
         self.links.send_requests(environment);
+        self.moves.has_unreviewed_views()
     }
 
     /// Yields the connections that may be able to advance, possibly more than once each.

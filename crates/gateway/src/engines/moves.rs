@@ -36,10 +36,16 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A link counts as slow for this period after a slow transfer.
 const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
 
-/// The views to compare with their routes. A change of the routes reviews all views at once. A new view waits for a tick,
+/// A pass over all views takes this many polls. On a full gateway, each then delays deliveries by about a millisecond.
+const PASS_POLL_COUNT: usize = 32;
+
+/// The views to compare with their routes. A change of the routes starts a pass over all views. A new view waits for a tick,
 /// so that standbys are opened in batches, and not at all for most one-shot queries.
 #[derive(Default)]
 pub(super) struct Moves {
+    /// The remainder of the running pass. A further change of the routes starts another pass after it.
+    unreviewed_views: std::vec::IntoIter<ViewKey>,
+    slice_length: usize,
     due_views: BTreeSet<ViewKey>,
     next_tick_views: BTreeSet<ViewKey>,
     next_retry_views: BTreeSet<ViewKey>,
@@ -67,11 +73,17 @@ impl Moves {
         }
     }
 
+    pub fn has_unreviewed_views(&self) -> bool {
+        self.unreviewed_views.len() > 0
+    }
+
     pub fn route_views(&mut self, environment: &mut dyn Environment, engines: &mut Engines) {
-        if engines.links.selector.take_change_flag() {
-            self.due_views.clear();
-            engines.views.list_keys().into_iter().for_each(|key| self.review_view(environment, engines, key));
+        self.start_due_pass(engines);
+        for _ in 0..self.slice_length {
+            let Some(key) = self.unreviewed_views.next() else { break };
+            self.review_view(environment, engines, key);
         }
+        self.start_due_pass(engines);
         while let Some(key) = self.due_views.pop_first() {
             self.review_view(environment, engines, key);
         }
@@ -84,6 +96,13 @@ impl Moves {
         }
         let window = (WINDOW_TOTAL / engines.links.selector.get_members().len().max(1)).max(WINDOW_MIN);
         engines.views.send_standby_fetches(environment, &mut engines.links, engines.log.context_version, window);
+    }
+
+    fn start_due_pass(&mut self, engines: &mut Engines) {
+        if !self.has_unreviewed_views() && engines.links.selector.take_change_flag() {
+            self.unreviewed_views = engines.views.list_keys().into_iter();
+            self.slice_length = self.unreviewed_views.len().div_ceil(PASS_POLL_COUNT);
+        }
     }
 
     fn review_view(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey) {

@@ -3,7 +3,7 @@
 use livejoin_cluster::MemberState;
 use livejoin_protocol::view::{EndCause, ResetReason};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, LIST_COUNT};
 use crate::staleness::commit_for_ms;
 
 /// Returns a cluster with one view and its standby, the client, and the index of the serving engine.
@@ -117,4 +117,26 @@ fn back_off_from_an_overloaded_engine_except_to_move_a_view() {
     cluster.assert_current(client);
     assert_ne!(cluster.find_serving_engine(0), engine_index);
     assert_eq!(cluster.metrics.fetches.get(), 1);
+}
+
+#[test]
+fn move_the_views_of_a_draining_engine_in_several_polls() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&Vec::from_iter((0..LIST_COUNT).map(|list_id| ("items", list_id))));
+    cluster.run_for_ms(400);
+    let engine_index = (0..cluster.engines.len()).max_by_key(|&index| cluster.count_views(index)).unwrap();
+    let view_count = cluster.count_views(engine_index) as u64;
+    assert!(view_count > 1);
+    cluster.members[engine_index].state = MemberState::Draining;
+    cluster.announce_members();
+    cluster.polls_once_per_ms = true;
+    for _ in 0..LIST_COUNT {
+        let previous_count = cluster.metrics.moved_views.get();
+        cluster.run_for_ms(1);
+        assert!(cluster.metrics.moved_views.get() <= previous_count + 1);
+    }
+    assert_eq!(cluster.metrics.moved_views.get(), view_count);
+    cluster.commit_change(0);
+    cluster.run_for_ms(10);
+    cluster.assert_current(client);
 }
