@@ -187,7 +187,10 @@ impl Directory {
     }
 
     fn open_for_reading(&self, name: &str) -> io::Result<File> {
-        let file = File::open(self.path.join(name))?;
+        self.limit_read_ahead(File::open(self.path.join(name))?)
+    }
+
+    fn limit_read_ahead(&self, file: File) -> io::Result<File> {
         if !self.reads_ahead {
             #[cfg(target_os = "linux")]
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
@@ -233,6 +236,20 @@ impl FileSystem for Directory {
         let mut bytes = vec![0; length.min(file.metadata()?.len().saturating_sub(offset)) as usize];
         file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn try_read_cached_file(&self, name: &str, offset: u64, length: usize) -> Option<Vec<u8>> {
+        use rustix::fs::{Mode, OFlags, ResolveFlags};
+
+        // An update of the access time could wait for the file system's journal.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
+        let file = rustix::fs::openat2(&self.handle, name, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        let file = self.limit_read_ahead(file.into()).ok()?;
+        let mut bytes = vec![0; length];
+        let buffers = &mut [io::IoSliceMut::new(&mut bytes)];
+        let read_length = rustix::io::preadv2(&file, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT).ok()?;
+        (read_length == length).then_some(bytes)
     }
 
     #[cfg(target_os = "linux")]
@@ -282,5 +299,27 @@ impl FileSystem for Directory {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         self.sync_entries()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::io::{ReadWriteFlags, preadv2};
+
+    use super::*;
+
+    #[test]
+    fn read_a_cached_range_only_if_the_file_has_all_of_it() {
+        let lanes = [LaneConfig { thread_name: "disk", thread_count: 1, nice_increment: 0 }; 4];
+        let config = DirectoryConfig { owner_name: "node", is_durable: false, reads_ahead: false, lanes };
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::open(root.path(), config).unwrap();
+        directory.write_range("file", 0, b"abcdef").unwrap();
+        // Some file systems, such as tmpfs, refuse every read that must not wait.
+        let file = File::open(root.path().join("file")).unwrap();
+        let is_supported = preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], 0, ReadWriteFlags::NOWAIT).is_ok();
+        assert_eq!(directory.try_read_cached_file("file", 2, 4), is_supported.then(|| b"cdef".to_vec()));
+        assert_eq!(directory.try_read_cached_file("file", 2, 5), None);
+        assert_eq!(directory.try_read_cached_file("absent", 0, 1), None);
     }
 }

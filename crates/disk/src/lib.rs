@@ -21,6 +21,12 @@ pub trait FileSystem {
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
 
+    /// Reads exactly `length` bytes at `offset` from the kernel's cache. Returns `None` instead of waiting for the disk, and
+    /// after any error, which `read_file` then reports.
+    fn try_read_cached_file(&self, _name: &str, _offset: u64, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Asks that the next reads of the file come from the disk, and not from a cache.
     fn evict_cached_file(&self, _name: &str) -> io::Result<()> {
         Ok(())

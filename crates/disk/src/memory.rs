@@ -18,6 +18,7 @@ struct DiskState {
     files: BTreeMap<String, Vec<u8>>,
     jobs: Vec<Job>,
     is_full: bool,
+    are_files_cached: bool,
     capacity_bytes: Option<usize>,
     unusable_bytes: usize,
     power_loss: Option<PowerLoss>,
@@ -51,6 +52,11 @@ impl MemoryDisk {
         let job = self.lock_state().jobs.remove(index);
         self.lock_state().transferred_bytes = 0;
         job(self);
+    }
+
+    /// Decides whether `try_read_cached_file` succeeds. By default it does not.
+    pub fn set_files_cached(&self, are_files_cached: bool) {
+        self.lock_state().are_files_cached = are_files_cached;
     }
 
     pub fn set_limits(&self, limits: Option<DiskLimits>) {
@@ -189,6 +195,12 @@ impl FileSystem for MemoryDisk {
         let bytes = bytes[..bytes.len().min(length as usize)].to_vec();
         state.transferred_bytes += bytes.len();
         Ok(bytes)
+    }
+
+    fn try_read_cached_file(&self, name: &str, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let state = self.lock_state();
+        let bytes = state.files.get(name).filter(|_| state.are_files_cached)?;
+        Some(bytes.get(offset as usize..)?.get(..length)?.to_vec())
     }
 
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! No descriptor stays open. Opening a file for each read costs far less than decoding its block.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -88,8 +89,9 @@ impl SharedState {
 pub(crate) struct JobContext<'a> {
     pub file_system: &'a dyn FileSystem,
     pub shared: &'a SharedState,
-    /// False on the thread that polls the store, where a block that is not cached is [`StoreError::NotCached`].
-    pub may_block: bool,
+    /// Present on the thread that polls the store: how many more blocks it may read from the kernel's cache. Any other block
+    /// that the store has not cached is [`StoreError::NotCached`] there.
+    pub immediate_block_budget: Option<&'a Cell<usize>>,
 }
 
 /// Dropping it schedules the deletion of the file.
@@ -119,13 +121,36 @@ impl RunFile {
 
     pub fn read_cached_block(&self, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
         let address = BlockAddress { file_number: self.number, offset: pointer.offset };
-        if !context.may_block {
-            return context.shared.cache.get(&address).ok_or(StoreError::NotCached);
+        let cache = &context.shared.cache;
+        let Some(budget) = context.immediate_block_budget else {
+            return cache.get_or_insert_with(&address, || {
+                self.metrics.block_reads.inc();
+                self.read_block(pointer, context)
+            });
+        };
+        if let Some(block) = cache.get(&address) {
+            return Ok(block);
         }
-        context.shared.cache.get_or_insert_with(&address, || {
-            self.metrics.block_reads.inc();
-            self.read_block(pointer, context)
-        })
+        let block = self.read_block_without_waiting(pointer, budget, context)?;
+        cache.insert(address, block.clone());
+        Ok(block)
+    }
+
+    fn read_block_without_waiting(
+        &self,
+        pointer: BlockPointer,
+        budget: &Cell<usize>,
+        context: JobContext<'_>,
+    ) -> Result<Arc<Block>> {
+        // The block of a large row counts as several.
+        let block_count = (pointer.length as usize).div_ceil(context.shared.config.block_bytes);
+        budget.set(budget.get().checked_sub(block_count).ok_or(StoreError::NotCached)?);
+        let file_name = format_file_name(self.number);
+        let bytes = context.file_system.try_read_cached_file(&file_name, pointer.offset, pointer.length as usize);
+        let bytes = bytes.ok_or(StoreError::NotCached)?;
+        self.metrics.block_reads.inc();
+        self.metrics.read_bytes.inc_by(bytes.len() as u64);
+        self.decode_block(pointer, &bytes)
     }
 
     pub fn read_block(&self, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
@@ -137,7 +162,7 @@ impl RunFile {
     }
 
     fn read_bytes(&self, offset: u64, length: u64, context: JobContext<'_>) -> Result<Vec<u8>> {
-        if !context.may_block {
+        if context.immediate_block_budget.is_some() {
             return Err(StoreError::NotCached);
         }
         let file_name = format_file_name(self.number);

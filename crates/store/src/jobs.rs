@@ -1,5 +1,6 @@
 //! Runs work on the disk's threads, and collects the results in the order of their completion.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
@@ -72,14 +73,18 @@ impl Jobs {
         self.disk.submit_job(
             lane,
             Box::new(move |file_system| {
-                _ = sender.send(job(JobContext { file_system, shared: &shared, may_block: true }))
+                _ = sender.send(job(JobContext { file_system, shared: &shared, immediate_block_budget: None }))
             }),
         );
     }
 
     /// Returns a context for work on the caller's thread.
-    pub fn create_nonblocking_context(&self) -> JobContext<'_> {
-        JobContext { file_system: self.disk.get_file_system(), shared: &self.shared, may_block: false }
+    pub fn create_nonblocking_context<'a>(&'a self, block_budget: &'a Cell<usize>) -> JobContext<'a> {
+        JobContext {
+            file_system: self.disk.get_file_system(),
+            shared: &self.shared,
+            immediate_block_budget: Some(block_budget),
+        }
     }
 
     pub fn take_completion(&self) -> Option<Completion> {

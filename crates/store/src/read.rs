@@ -1,7 +1,10 @@
-//! Answers read requests: at once if their blocks are cached, and otherwise in batches on the disk's threads.
+//! Answers read requests: at once if the store or the kernel has cached their blocks, and otherwise in batches on the
+//! disk's threads.
 //!
-//! Waking a thread and being woken by it costs several times as much as a read of cached blocks.
+//! Waking a thread and being woken by it costs more than a read of cached blocks. On a busy machine each wake-up also waits
+//! for a core, while the update that needs the rows holds back the engine's frontier (journal/peak-tail.md).
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
@@ -31,6 +34,8 @@ const RESPONSE_BYTES_TARGET: usize = 128 << 10;
 /// The entries that one poll reads from cached blocks itself, and the number of them that a seek in one layer counts as.
 const IMMEDIATE_ENTRIES_MAX: usize = 4096;
 const ENTRIES_PER_SEEK: usize = 8;
+/// The blocks that it reads from the kernel's cache and decodes, at about 20 µs each.
+const IMMEDIATE_BLOCK_COUNT_MAX: usize = 16;
 /// From this many new keys or running jobs on, it answers only the urgent ones itself.
 const BURST_KEY_COUNT_MIN: usize = 256;
 const BURST_JOB_COUNT_MIN: usize = 4;
@@ -99,6 +104,7 @@ impl ReadQueue {
         let mut completed_reads = Vec::new();
         let mut seeks = Vec::new();
         let mut fuel = IMMEDIATE_ENTRIES_MAX;
+        let block_budget = Cell::new(IMMEDIATE_BLOCK_COUNT_MAX);
         // So many reads mean that the polling thread is the bottleneck.
         let key_count: usize = reads.iter().map(|(read, _)| read.request.starts.len()).sum();
         let is_burst = key_count >= BURST_KEY_COUNT_MIN || self.running_job_count >= BURST_JOB_COUNT_MIN;
@@ -108,7 +114,7 @@ impl ReadQueue {
                 let seek = Seek { read, layers };
                 let is_immediate =
                     seek.read.request.is_urgent || (!is_burst && seek.read.request.starts.len() < JOB_KEYS_TARGET);
-                match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(), &mut fuel)) {
+                match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(&block_budget), &mut fuel)) {
                     Some(Ok(response)) => completed_reads.push(seek.attach_result(Ok(response), &jobs.shared)),
                     Some(Err(_)) | None => seeks.push(seek),
                 }

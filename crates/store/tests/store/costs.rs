@@ -113,6 +113,21 @@ fn answer_a_read_of_cached_blocks_without_a_job() {
 }
 
 #[test]
+fn read_only_a_few_blocks_from_the_kernel_cache_without_a_job() {
+    let mut driver = start_large_store(BY_LIST);
+    driver.disk.set_files_cached(true);
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    (0..100).for_each(|step| driver.store.read(driver.create_request(index, step * ROW_COUNT / 100, 10)));
+    let immediate_events = driver.store.poll(driver.now);
+    assert!((1..50).contains(&immediate_events.len()), "{}", immediate_events.len());
+    let row_counts = immediate_events.into_iter().chain(driver.run_jobs()).map(|event| match event {
+        StoreEvent::Read { response, .. } => livejoin_data::ChangeReader::new(&response.rows).count(),
+        _ => panic!("expected only answers"),
+    });
+    assert_eq!(Vec::from_iter(row_counts), [10; 100]);
+}
+
+#[test]
 fn keep_no_ids_in_memory_for_the_new_rows_of_a_large_merge() {
     let mut driver = Driver::new(StoreConfig { cache_bytes: 1, sorted_bytes_max: 100_000, ..StoreConfig::default() });
     let layout = create_layout(&[BY_LIST]);

@@ -69,8 +69,10 @@ impl Model {
         };
         let mut indexes: Vec<_> = layouts.iter().flat_map(StoredLayout::list_indexes).collect();
         indexes.push(layouts[0].get_primary_index());
+        let driver = Driver::new(config);
+        driver.disk.set_files_cached(seed % 3 == 1);
         Self {
-            driver: Driver::new(config),
+            driver,
             id_count: *[5, 50, 400].choose(&mut random).unwrap(),
             random,
             faults,
