@@ -1,6 +1,7 @@
 //! The metrics that every role exports.
 
-use std::time::SystemTime;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, SystemTime};
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -8,6 +9,9 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
+
+/// A poll should take a few milliseconds at most, since the node reads no message meanwhile.
+const STALL_DURATION_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RuntimeMetrics {
@@ -23,6 +27,7 @@ pub(crate) struct RuntimeMetrics {
     pub queue_overflows: Counter,
     pub refused_handshakes: Counter,
     pub polls: Counter,
+    stall_seconds: Counter<f64, AtomicU64>,
 }
 
 impl RuntimeMetrics {
@@ -50,8 +55,20 @@ impl RuntimeMetrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        registry.register(
+            "livejoin_node_stall_seconds",
+            "Time in polls of 10 ms or more",
+            metrics.stall_seconds.clone(),
+        );
         registry.register_collector(Box::new(ProcessCollector));
         metrics
+    }
+
+    pub fn count_poll(&self, duration: Duration) {
+        self.polls.inc();
+        if duration >= STALL_DURATION_MIN {
+            self.stall_seconds.inc_by(duration.as_secs_f64());
+        }
     }
 }
 
@@ -86,4 +103,16 @@ fn encode_metric(
 pub(crate) fn read_resident_bytes() -> Option<i64> {
     let page_count: i64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_only_long_polls_as_stalls() {
+        let metrics = RuntimeMetrics::default();
+        [9, 250, 1, 500].into_iter().for_each(|duration_ms| metrics.count_poll(Duration::from_millis(duration_ms)));
+        assert_eq!((metrics.polls.get(), metrics.stall_seconds.get()), (4, 0.75));
+    }
 }

@@ -82,7 +82,7 @@ impl<N: Node + 'static> Driver<N> {
         while let Some(link_id) = table.failed_links.pop() {
             node.handle_link_closed(table, link_id);
         }
-        table.metrics.polls.inc();
+        let started_at = Instant::now();
         let deadline = node.poll(table);
         table.metrics.is_ready.set(node.is_ready().into());
         self.authenticator.set_application_version(node.get_application_version());
@@ -99,7 +99,9 @@ impl<N: Node + 'static> Driver<N> {
                 table.tasks.insert(link_id, task.abort_handle());
             }
         }
-        if needs_poll { Instant::now() } else { deadline }
+        let ended_at = Instant::now();
+        table.metrics.count_poll(ended_at - started_at);
+        if needs_poll { ended_at } else { deadline }
     }
 
     async fn connect_link(self: Rc<Self>, link_id: LinkId, address: String) {
