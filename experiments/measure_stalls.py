@@ -81,7 +81,7 @@ def start_profile(nodes: list[dict[str, Any]], delay_s: float) -> subprocess.Pop
 def sample_counters(bench: subprocess.Popen[str], directory: Path) -> list[tuple[float, Sample]]:
     """Returns the counters at Unix times from the end of the bulk load on."""
     assert bench.stderr
-    delay_s = float(os.environ.get("PERF_DELAY_S", 5))
+    delay_s = float(os.environ.get("PERF_DELAY_S", "5"))
     profile = None
     for line in bench.stderr:
         if line.startswith(("Loading teams", "Opening tabs")):
@@ -94,7 +94,7 @@ def sample_counters(bench: subprocess.Popen[str], directory: Path) -> list[tuple
     samples = []
     while bench.poll() is None:
         try:
-            slice_us = int(os.environ.get("SLICE_US", 0)) * (int(time.time()) // 4 % 2)
+            slice_us = int(os.environ.get("SLICE_US", "0")) * (int(time.time()) // 4 % 2)
             for node in nodes if "SLICE_US" in os.environ else []:
                 set_slice(node["pid"], slice_us)
             samples.append((time.time(), read_counters(nodes) | {"slice": slice_us > 0}))
