@@ -64,7 +64,7 @@ pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName, truncate_name};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};
 pub use reserved_json_key::{escape_reserved_keys, unescape_reserved_keys};
-pub use routing::{FanOut, ReplicatedRoute, Route, RouteLink, Routing};
+pub use routing::{FanOut, ReplicatedRoute, Route, RouteHop, Routing};
 pub use row::{
     EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, build_unreadable, encode_row,
 };

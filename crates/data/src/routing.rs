@@ -6,33 +6,35 @@ use serde::{Deserialize, Serialize};
 
 use crate::TableId;
 
-/// Maps each row of `table` to a set of values: those of `column` in the rows that `links` lead to, or in the row itself.
+/// Maps each row of `table` to a set of values: those of `column` in the rows that `hops` lead to, or in the row itself.
 ///
-/// A NULL leads nowhere, and is no value. A route without a fan-out link gives a row at most one value.
+/// A NULL leads nowhere, and is no value. A route without a fan-out hop gives a row at most one value.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Route {
     pub table: TableId,
     /// The first starts at `table`, and each other at the table of the previous one.
-    pub links: Vec<RouteLink>,
+    // The name in stored applications and fingerprints.
+    #[serde(rename = "links")]
+    pub hops: Vec<RouteHop>,
     /// A column index in the last of these tables.
     pub column: usize,
 }
 
 /// An equality between columns of a row and columns of the rows of `table`. No foreign key need declare it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RouteLink {
-    /// The column indexes of the row at which the link starts, in the order of those that they are compared with.
+pub struct RouteHop {
+    /// The column indexes of the row at which the hop starts, in the order of those that they are compared with.
     pub columns: Vec<usize>,
     pub table: TableId,
-    /// `None` for a link to a *parent*, which compares with the primary key of `table`.
+    /// `None` for a hop to a *parent*, which compares with the primary key of `table`.
     pub fan_out: Option<FanOut>,
 }
 
-/// Describes a link that leads to any number of rows, the *referrers*.
+/// Describes a hop that leads to any number of rows, the *referrers*.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FanOut {
     pub referrer_columns: Vec<usize>,
-    /// Whether `RouteLink::columns` is the primary key of its table, in key order.
+    /// Whether `RouteHop::columns` is the primary key of its table, in key order.
     pub starts_at_primary_key: bool,
 }
 
@@ -61,51 +63,51 @@ pub struct ReplicatedRoute {
 }
 
 impl Route {
-    /// Returns the route of the first link's table, or `None` if the value is in the row itself.
-    pub fn get_linked_route(&self) -> Option<Self> {
-        let (first, others) = self.links.split_first()?;
-        Some(Self { table: first.table, links: others.to_vec(), column: self.column })
+    /// Returns the route of the first hop's table, or `None` if the value is in the row itself.
+    pub fn get_joined_route(&self) -> Option<Self> {
+        let (first, others) = self.hops.split_first()?;
+        Some(Self { table: first.table, hops: others.to_vec(), column: self.column })
     }
 
     /// Returns the same route over other tables, or `None` if `find_table` returns that for one.
     pub fn replace_tables(&self, find_table: impl Fn(TableId) -> Option<TableId>) -> Option<Self> {
-        let links = self.links.iter().map(|link| Some(RouteLink { table: find_table(link.table)?, ..link.clone() }));
-        Some(Self { links: links.collect::<Option<_>>()?, table: find_table(self.table)?, column: self.column })
+        let hops = self.hops.iter().map(|hop| Some(RouteHop { table: find_table(hop.table)?, ..hop.clone() }));
+        Some(Self { hops: hops.collect::<Option<_>>()?, table: find_table(self.table)?, column: self.column })
     }
 
     /// Returns whether a row can be in several partitions.
     pub fn has_fan_out(&self) -> bool {
-        self.links.iter().any(|link| link.fan_out.is_some())
+        self.hops.iter().any(|hop| hop.fan_out.is_some())
     }
 
     /// Returns whether this route is `other`, or leads to it.
     pub fn includes_route(&self, other: &Self) -> bool {
         self.column == other.column
-            && self.links.ends_with(&other.links)
-            && self.list_tables().nth(self.links.len() - other.links.len()) == Some(other.table)
+            && self.hops.ends_with(&other.hops)
+            && self.list_tables().nth(self.hops.len() - other.hops.len()) == Some(other.table)
     }
 
     /// Returns the columns of `table` on which a row's values depend.
     pub fn get_own_columns(&self) -> &[usize] {
-        self.links.first().map_or(std::slice::from_ref(&self.column), |link| &link.columns)
+        self.hops.first().map_or(std::slice::from_ref(&self.column), |hop| &hop.columns)
     }
 
-    /// Returns `table`, and then the table of each link.
+    /// Returns `table`, and then the table of each hop.
     pub fn list_tables(&self) -> impl Iterator<Item = TableId> + Clone {
-        std::iter::once(self.table).chain(self.links.iter().map(|link| link.table))
+        std::iter::once(self.table).chain(self.hops.iter().map(|hop| hop.table))
     }
 
-    /// Returns each side of a link that is not a primary key, as a table and its columns. A writer indexes those.
+    /// Returns each side of a hop that is not a primary key, as a table and its columns. A writer indexes those.
     pub fn list_child_indexes(&self) -> impl Iterator<Item = (TableId, &[usize])> {
-        self.list_tables().zip(&self.links).flat_map(|(table, link)| {
-            let start = (!link.starts_at_primary_key()).then_some((table, link.columns.as_slice()));
-            let end = link.fan_out.as_ref().map(|fan_out| (link.table, fan_out.referrer_columns.as_slice()));
+        self.list_tables().zip(&self.hops).flat_map(|(table, hop)| {
+            let start = (!hop.starts_at_primary_key()).then_some((table, hop.columns.as_slice()));
+            let end = hop.fan_out.as_ref().map(|fan_out| (hop.table, fan_out.referrer_columns.as_slice()));
             start.into_iter().chain(end)
         })
     }
 }
 
-impl RouteLink {
+impl RouteHop {
     pub fn starts_at_primary_key(&self) -> bool {
         self.fan_out.as_ref().is_some_and(|fan_out| fan_out.starts_at_primary_key)
     }

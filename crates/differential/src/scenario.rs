@@ -171,9 +171,9 @@ fn check_query(query: &AcceptedQuery<'_>, records: &[Record], random: &mut Rando
     report.compared_query_count += 1;
     let routings = &application.get_schema().routings;
     report.routed_query_count += usize::from(!routings.is_empty());
-    let mut links = routings.iter().flat_map(|routing| &routing.route.links);
-    report.parent_routed_query_count += usize::from(links.clone().any(|link| link.fan_out.is_none()));
-    report.fan_out_query_count += usize::from(links.any(|link| link.fan_out.is_some()));
+    let mut hops = routings.iter().flat_map(|routing| &routing.route.hops);
+    report.parent_routed_query_count += usize::from(hops.clone().any(|hop| hop.fan_out.is_none()));
+    report.fan_out_query_count += usize::from(hops.any(|hop| hop.fan_out.is_some()));
     report.non_empty_query_count += usize::from(report.non_empty_result_count > previous_counts.0);
     report.changed_query_count += usize::from(report.changed_result_count > previous_counts.1);
 }

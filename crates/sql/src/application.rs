@@ -249,11 +249,6 @@ impl Application {
         self.replace_schema(schema)
     }
 
-    /// Returns the `writer_state` of `decode(bytes)`, and compiles no query.
-    pub fn decode_writer_state(bytes: &[u8]) -> Result<WriterState, DecodeError> {
-        Ok(EncodedApplication::decode(bytes)?.writer_state)
-    }
-
     pub fn get_schema(&self) -> &Arc<Schema> {
         &self.schema
     }

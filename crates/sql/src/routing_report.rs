@@ -80,15 +80,15 @@ pub(crate) fn format_route(schema: &Schema, route: &Route) -> String {
         if columns.len() == 1 { format!("{prefix}{names}") } else { format!("{prefix}({names})") }
     };
     let (mut text, mut table) = (String::new(), route.table);
-    for link in &route.links {
-        text += &format_key(table, &link.columns, !text.is_empty());
-        text += &match &link.fan_out {
-            Some(fan_out) => format!(" <- {}, ", format_key(link.table, &fan_out.referrer_columns, true)),
+    for hop in &route.hops {
+        text += &format_key(table, &hop.columns, !text.is_empty());
+        text += &match &hop.fan_out {
+            Some(fan_out) => format!(" <- {}, ", format_key(hop.table, &fan_out.referrer_columns, true)),
             None => " -> ".to_owned(),
         };
-        table = link.table;
+        table = hop.table;
     }
-    text + &format_key(table, &[route.column], !route.links.is_empty())
+    text + &format_key(table, &[route.column], !route.hops.is_empty())
 }
 
 fn format_columns(table: &Table, indexes: impl IntoIterator<Item = usize>) -> String {

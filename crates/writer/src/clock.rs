@@ -8,7 +8,7 @@ use std::time::Duration;
 use livejoin_data::{CLOCK_KEY, CLOCK_STREAM, CLOCK_TABLE, Change, Row, decode_clock_row, encode_clock_row};
 use livejoin_sql::Application;
 
-use crate::{LogWriter, Replica, ReplicaContents, RowStore, UndoLog};
+use crate::{LogWriter, ReplicaContents, RowStore, UndoLog, WriterReplica};
 
 /// The longest time without a change of the clock, while the writer is healthy.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -55,7 +55,7 @@ pub fn update_clock(store: &mut RowStore, undo_log: &mut UndoLog, writer: &mut L
     writer.add_change(CLOCK_STREAM, change);
 }
 
-impl Replica {
+impl WriterReplica {
     /// Returns whether a query of the deployed application reads the time.
     pub fn has_clock_readers(&self) -> bool {
         self.get_application().is_some_and(|application| application.reads_clock())

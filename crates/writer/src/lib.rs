@@ -24,7 +24,9 @@ pub use load_batch::{LoadBatch, LoadedTable};
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
 pub use mutation_ids::{MutationId, MutationIds, OpenCommit, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
-pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
+pub use replica::{
+    BUILT_IN_TABLES, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, WriterReplica, list_streams,
+};
 pub use routing::{FanOutLimits, Footprint, LoadRouter, LoadedRow, RouteMove, Router, RoutingDeploy, UpcomingChange};
 pub use spilled_writes::{RowWrite, SpilledWrites};
 pub use staging::{PartitionedRow, TableStage};

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use livejoin_data::{Change, ChangeReader, PartitionId, StreamId, TableId, append_change};
 
-use crate::{LoadRouter, LoadedRow, LogWriter, Replica, RowCodec};
+use crate::{LoadRouter, LoadedRow, LogWriter, RowCodec, WriterReplica};
 
 /// How one table's rows are stored in the log.
 pub trait LoadedTable {
@@ -87,7 +87,7 @@ impl LoadBatch {
     /// Adds the rows, whose keys must be new, to `replica` and to the newest commit of `writer`.
     ///
     /// They get no before-images: a writer that goes back drops every table that the log's application does not name.
-    pub fn write_rows(&self, replica: &mut Replica, writer: &mut LogWriter) {
+    pub fn write_rows(&self, replica: &mut WriterReplica, writer: &mut LogWriter) {
         let (store, position) = (replica.get_contents_mut().store, writer.get_version().position);
         for ((stream, change), offsets) in self.stored.iterate_changes(position).zip(self.compressed_offsets.windows(2))
         {

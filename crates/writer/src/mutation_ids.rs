@@ -15,7 +15,7 @@ use livejoin_progress::Version;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::key_buckets::{HashedKey, KeyBuckets};
-use crate::{Replica, RowStore, SYSTEM_TABLE};
+use crate::{RowStore, SYSTEM_TABLE, WriterReplica};
 
 /// Separates the ids from idempotency keys. It is part of the log's format.
 const HASH_SEED: u64 = 1;
@@ -111,7 +111,7 @@ fn find_mutation_row(store: &RowStore, key: &HashedKey) -> Option<(StreamId, Vec
 }
 
 struct ReplicaCommit<'a, AddChange> {
-    replica: &'a mut Replica,
+    replica: &'a mut WriterReplica,
     add_change: AddChange,
 }
 
@@ -149,7 +149,7 @@ impl MutationIds {
     /// passed to `add_change` for the log.
     pub fn add_commit(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         version: Version,
         ids: &[MutationId],
         now: Instant,
@@ -173,8 +173,11 @@ mod tests {
 
     #[test]
     fn keep_each_id_for_five_minutes_and_bound_the_row_count() {
-        let mut replica =
-            Replica::create_detached(ReaderConfig { log_servers: vec!["log".into()], seed: 1, pending_bytes_max: 0 });
+        let mut replica = WriterReplica::create_detached(ReaderConfig {
+            log_servers: vec!["log".into()],
+            seed: 1,
+            pending_bytes_max: 0,
+        });
         replica.enable_undo(0);
         replica.set_application(None);
         let started_at = Instant::now();

@@ -14,7 +14,7 @@ use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
 use serde_json::json;
 
-use crate::{LogWriter, Replica, WriterEvent};
+use crate::{LogWriter, WriterEvent, WriterReplica};
 
 /// After `step_down`, the node requests no epoch until another one has got it, or for this long. A loaded standby
 /// requests the epoch five times within it.
@@ -40,7 +40,7 @@ pub struct WriterNode {
     /// The owner adds records only while the node is active.
     pub writer: LogWriter,
     /// The owner changes it only while the node is active.
-    pub replica: Replica,
+    pub replica: WriterReplica,
     is_active: bool,
     /// The highest timeline for which a log server has requested a fork in this epoch, or 0.
     lost_timeline: u32,
@@ -59,8 +59,8 @@ pub struct WriterNode {
 
 impl WriterNode {
     /// `standby_delay` is the time between loading the rows and the first request for the epoch. `replica` must have
-    /// an undo log: see [`Replica::enable_undo`].
-    pub fn new(writer: LogWriter, replica: Replica, standby_delay: Duration) -> Self {
+    /// an undo log: see [`WriterReplica::enable_undo`].
+    pub fn new(writer: LogWriter, replica: WriterReplica, standby_delay: Duration) -> Self {
         Self {
             writer,
             replica,

@@ -38,7 +38,7 @@ const CURRENT_PART_DELAY_MAX: Duration = Duration::from_secs(1);
 /// The rows that one step adds to child indexes: about a millisecond of work.
 const INDEXED_ROW_COUNT_MAX: usize = 8192;
 
-pub struct Replica {
+pub struct WriterReplica {
     reader_config: ReaderConfig,
     reader_metrics: ReaderMetrics,
     /// `None` while detached.
@@ -67,7 +67,7 @@ pub struct ReplicaContents<'a> {
     pub router: &'a mut Router,
 }
 
-impl Replica {
+impl WriterReplica {
     /// Creates an empty replica that follows the log.
     pub fn new(reader_config: ReaderConfig, reader_metrics: ReaderMetrics) -> Self {
         let mut reader = LogReader::new(reader_config.clone(), reader_metrics.clone());

@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
 
 use crate::key_queue::KeyQueue;
-use crate::{Replica, RowStore};
+use crate::{RowStore, WriterReplica};
 
 /// A new row of a table, with the partition that holds it.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +46,7 @@ struct TruncatedTable {
 
 impl TableStage {
     /// Starts to change `table`, which the replica has.
-    pub fn start_update(replica: &mut Replica, table: TableId, stream_count: u32) -> Self {
+    pub fn start_update(replica: &mut WriterReplica, table: TableId, stream_count: u32) -> Self {
         replica.mark_table_unlogged(table);
         Self {
             table,
@@ -58,14 +58,14 @@ impl TableStage {
     }
 
     /// Creates the empty `table` in the replica. The backfill lasts until `finish_copy`.
-    pub fn start_backfill(replica: &mut Replica, table: TableId, stream_count: u32) -> Self {
+    pub fn start_backfill(replica: &mut WriterReplica, table: TableId, stream_count: u32) -> Self {
         let stage = Self::start_update(replica, table, stream_count);
         replica.get_unlogged_store(table).create_table(table);
         Self { deleted_keys: Some(BTreeSet::new()), ..stage }
     }
 
     /// Puts `row` under `key`, or deletes the key.
-    pub fn write_row(&mut self, replica: &mut Replica, key: &[u8], row: Option<PartitionedRow<'_>>) {
+    pub fn write_row(&mut self, replica: &mut WriterReplica, key: &[u8], row: Option<PartitionedRow<'_>>) {
         let old_partition = replica.get_store().find_row(self.table, key).map(|(partition, _)| partition);
         if let Some(partition) = old_partition.filter(|old| row.is_none_or(|row| row.partition != *old)) {
             self.apply_change(replica, partition, key, None);
@@ -78,7 +78,7 @@ impl TableStage {
     }
 
     /// Adds a row of the copy, unless `write_row` was called with `key`. Requires an unfinished backfill.
-    pub fn add_copied_row(&mut self, replica: &mut Replica, key: &[u8], row: PartitionedRow<'_>) {
+    pub fn add_copied_row(&mut self, replica: &mut WriterReplica, key: &[u8], row: PartitionedRow<'_>) {
         let deleted_keys = self.deleted_keys.as_ref().expect("the copy is not finished");
         if !deleted_keys.contains(key) && replica.get_store().find_row(self.table, key).is_none() {
             self.apply_change(replica, row.partition, key, Some(row.row));
@@ -92,7 +92,7 @@ impl TableStage {
     /// Deletes every row, in constant time. Requires that no copy is in progress.
     ///
     /// The router does not see this, so the owner must remove the routings through the table.
-    pub fn truncate_table(&mut self, replica: &mut Replica) {
+    pub fn truncate_table(&mut self, replica: &mut WriterReplica) {
         assert!(self.deleted_keys.is_none(), "table {} is truncated during its copy", self.table.0);
         let rows = replica.get_unlogged_store(self.table).split_table(self.table);
         self.truncated_tables.push_back(TruncatedTable {
@@ -103,7 +103,7 @@ impl TableStage {
         });
     }
 
-    fn apply_change(&mut self, replica: &mut Replica, partition: PartitionId, key: &[u8], row: Option<&[u8]>) {
+    fn apply_change(&mut self, replica: &mut WriterReplica, partition: PartitionId, key: &[u8], row: Option<&[u8]>) {
         replica.apply_unlogged_change(StreamId { table: self.table, partition }, Change { position: 0, key, row });
         self.changed_keys.push_key(partition, key);
     }
@@ -168,7 +168,7 @@ impl TableStage {
     }
 
     /// Ends a flushed stage. From the writer's newest `position` on, the log and the replica have the same rows.
-    pub fn finish_stage(self, replica: &mut Replica, position: u64) {
+    pub fn finish_stage(self, replica: &mut WriterReplica, position: u64) {
         assert!(self.is_flushed() && self.deleted_keys.is_none(), "the stage of table {} is incomplete", self.table.0);
         let store = replica.get_unlogged_store(self.table);
         for partition in (0..self.stream_count).map(PartitionId) {
@@ -195,7 +195,7 @@ mod tests {
     type Rows = BTreeMap<u8, (u32, u8)>;
 
     /// Applies one commit of `stage` to `rows`, as an engine does that merges all streams of the table by key.
-    fn flush_commit(stage: &mut TableStage, replica: &Replica, bytes_target: usize, rows: &mut Rows) {
+    fn flush_commit(stage: &mut TableStage, replica: &WriterReplica, bytes_target: usize, rows: &mut Rows) {
         let mut changes = BTreeMap::new();
         stage.pop_changes(replica.get_store(), 1, bytes_target, |stream, change| {
             let entry = (change.row.is_some(), stream.partition.0, change.key[0]);
@@ -214,7 +214,7 @@ mod tests {
         for seed in 0..300 {
             let mut random = StdRng::seed_from_u64(seed);
             let config = ReaderConfig { log_servers: vec!["log".to_owned()], seed, pending_bytes_max: 0 };
-            let mut replica = Replica::create_detached(config);
+            let mut replica = WriterReplica::create_detached(config);
             let mut stage = TableStage::start_backfill(&mut replica, TABLE, STREAM_COUNT);
             let mut uncopied_rows: Rows = (0..12).map(|key| (key, (random.random_range(0..STREAM_COUNT), 0))).collect();
             let mut expected_rows = uncopied_rows.clone();

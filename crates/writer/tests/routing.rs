@@ -278,19 +278,19 @@ impl Model {
     /// Evaluates the definition of `route` by nested loops.
     fn compute_partitions(&self, route: &Route, row: &[u8]) -> BTreeSet<PartitionId> {
         let (schema, row) = (self.get_schema(), Row::new(row));
-        let Some(linked_route) = route.get_linked_route() else {
+        let Some(joined_route) = route.get_joined_route() else {
             let value = row.get(route.column);
             return (!value.is_null()).then(|| schema.get_partition(value)).into_iter().collect();
         };
-        let link = &route.links[0];
-        let primary_key = &schema.get_table(link.table).unwrap().primary_key;
-        let linked_columns = link.fan_out.as_ref().map_or(primary_key, |fan_out| &fan_out.referrer_columns);
-        let is_linked = |other: &Vec<u8>| {
-            let mut pairs = link.columns.iter().zip(linked_columns);
-            pairs.all(|(&own, &linked)| !row.get(own).is_null() && row.get(own) == Row::new(other).get(linked))
+        let hop = &route.hops[0];
+        let primary_key = &schema.get_table(hop.table).unwrap().primary_key;
+        let joined_columns = hop.fan_out.as_ref().map_or(primary_key, |fan_out| &fan_out.referrer_columns);
+        let is_joined = |other: &Vec<u8>| {
+            let mut pairs = hop.columns.iter().zip(joined_columns);
+            pairs.all(|(&own, &joined)| !row.get(own).is_null() && row.get(own) == Row::new(other).get(joined))
         };
-        let linked_rows = self.list_rows(link.table).into_iter().filter(is_linked);
-        linked_rows.flat_map(|other| self.compute_partitions(&linked_route, &other)).collect()
+        let joined_rows = self.list_rows(hop.table).into_iter().filter(is_joined);
+        joined_rows.flat_map(|other| self.compute_partitions(&joined_route, &other)).collect()
     }
 
     fn check_routings(&mut self) {

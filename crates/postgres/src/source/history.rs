@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use livejoin_data::Change;
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, MutationId, Replica, RowStore, SYSTEM_TABLE};
+use livejoin_writer::{LogWriter, MutationId, RowStore, SYSTEM_TABLE, WriterReplica};
 use serde::{Deserialize, Serialize};
 
 use super::Source;
@@ -109,7 +109,7 @@ impl PastAnchors {
     pub fn list_anchors(
         &self,
         writer: &LogWriter,
-        replica: &Replica,
+        replica: &WriterReplica,
         current_anchor: Option<Commit>,
     ) -> Vec<PastAnchor> {
         let current_anchor = current_anchor.map(|commit| self.create_anchor(commit, writer.get_version()));
@@ -152,7 +152,7 @@ impl WalProof {
     }
 }
 
-fn has_survived(writer: &LogWriter, replica: &Replica, version: Version) -> bool {
+fn has_survived(writer: &LogWriter, replica: &WriterReplica, version: Version) -> bool {
     let schema = replica.get_application().map(|application| application.get_schema());
     !writer.get_committed_state().timelines.is_discarded(version)
         && schema.is_some_and(|schema| !schema.is_lost_upstream(version.timeline, version.position))

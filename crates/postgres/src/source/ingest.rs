@@ -8,7 +8,7 @@ use livejoin_cluster::Environment;
 use livejoin_data::{Schema, WaitingStreams};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
-use livejoin_writer::{LogWriter, MutationId, MutationIds, Replica, UpstreamProgress, WritePressure};
+use livejoin_writer::{LogWriter, MutationId, MutationIds, UpstreamProgress, WritePressure, WriterReplica};
 use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -97,7 +97,7 @@ pub(super) struct Stream {
     /// Whether the next commit carries a slice of the large transactions, as the first of each batch does.
     is_slice_due: bool,
     /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
-    suspended_batch: Option<Batch>,
+    suspended_batch: Option<EventBatch>,
 }
 
 /// The server whose rows the log has.
@@ -109,7 +109,7 @@ pub(crate) struct FollowedServer {
 }
 
 /// The events that one record covers at least.
-struct Batch {
+struct EventBatch {
     events: std::vec::IntoIter<Result<Event>>,
     /// The number of `events` whose rows have been prefetched.
     cached_event_count: usize,
@@ -148,7 +148,7 @@ pub(crate) struct Feedback {
 
 impl Active {
     /// Reads the checkpoint from `replica`, which is at `head`.
-    pub fn restore(replica: &Replica, head: Version, deployment: Deployment, now: Instant) -> Self {
+    pub fn restore(replica: &WriterReplica, head: Version, deployment: Deployment, now: Instant) -> Self {
         let store = replica.get_store();
         let origin_rows = OriginRows::read(store);
         let origin = origin_rows.decode_origin();
@@ -246,7 +246,7 @@ pub(crate) struct Ingest<'a> {
     pub(super) environment: &'a dyn Environment,
     pub(super) config: &'a SourceConfig,
     pub(super) writer: &'a mut LogWriter,
-    pub(super) replica: &'a mut Replica,
+    pub(super) replica: &'a mut WriterReplica,
     pub(super) active: &'a mut Active,
     pub(super) cleanup: Option<&'a mut Cleanup>,
     pub(super) metrics: &'a SourceMetrics,
@@ -438,7 +438,7 @@ impl Ingest<'_> {
         let stream = self.active.get_stream_mut();
         stream.is_slice_due = true;
         stream.tables.apply_check(self.replica, check);
-        self.apply_batch(Batch {
+        self.apply_batch(EventBatch {
             events: events.into_iter(),
             cached_event_count: 0,
             old_version,
@@ -461,10 +461,10 @@ impl Ingest<'_> {
     pub fn continue_batch(&mut self) -> Result<()> {
         let batch = self.active.get_stream_mut().suspended_batch.take().expect("a batch is suspended");
         self.writer.set_commit_incomplete(false);
-        self.apply_batch(Batch { is_split: false, ..batch })
+        self.apply_batch(EventBatch { is_split: false, ..batch })
     }
 
-    fn apply_batch(&mut self, mut batch: Batch) -> Result<()> {
+    fn apply_batch(&mut self, mut batch: EventBatch) -> Result<()> {
         let deadline = self.environment.get_time() + self.config.step_duration;
         let mut result = Ok(());
         loop {
@@ -493,11 +493,11 @@ impl Ingest<'_> {
     }
 
     /// Completes the applied part of `batch`, and suspends the rest.
-    fn split_batch(&mut self, batch: Batch) {
+    fn split_batch(&mut self, batch: EventBatch) {
         self.finish_batch(&batch);
         let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
         self.active.get_stream_mut().suspended_batch =
-            Some(Batch { old_version, old_anchor, output_bytes: 0, is_split: true, ..batch });
+            Some(EventBatch { old_version, old_anchor, output_bytes: 0, is_split: true, ..batch });
     }
 
     /// Applies a slice of the writes that the last event has released, or else of the routed rows that they move. Returns
@@ -512,7 +512,7 @@ impl Ingest<'_> {
         }
     }
 
-    fn take_event(&mut self, batch: &mut Batch) -> Option<Result<Event>> {
+    fn take_event(&mut self, batch: &mut EventBatch) -> Option<Result<Event>> {
         if batch.cached_event_count == 0 {
             let started_at = self.environment.get_time();
             batch.cached_event_count = self.active.prefetch_size.get_size();
@@ -540,7 +540,7 @@ impl Ingest<'_> {
         Ok(())
     }
 
-    fn finish_batch(&mut self, &Batch { old_version, old_anchor, progress_lsn, .. }: &Batch) {
+    fn finish_batch(&mut self, &EventBatch { old_version, old_anchor, progress_lsn, .. }: &EventBatch) {
         let progress_position = progress_lsn + self.active.get_snapshot_mut().lsn_offset;
         let has_background_capacity = self.has_background_capacity();
         let has_anchor = self.active.anchor.is_some();

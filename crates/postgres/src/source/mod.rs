@@ -29,7 +29,7 @@ use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
 use livejoin_sql::ApplicationSource;
 use livejoin_writer::{
-    LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode,
+    LogWriter, NodeEvent, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode, WriterReplica,
 };
 use serde_json::json;
 
@@ -94,7 +94,7 @@ impl Source {
             commit_interval: Duration::ZERO,
             buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
         });
-        let mut replica = Replica::new(create_reader_config(&config), metrics.reader.clone());
+        let mut replica = WriterReplica::new(create_reader_config(&config), metrics.reader.clone());
         replica.enable_undo(UNDO_BYTES_MAX);
         config.row_file.iter().for_each(|file| replica.set_row_file(file.clone()));
         let node = WriterNode::new(writer, replica, config.standby_delay);
@@ -111,7 +111,7 @@ impl Source {
         }
     }
 
-    /// See [`Replica::set_workers`].
+    /// See [`WriterReplica::set_workers`].
     pub fn set_workers(&mut self, workers: ReplicaWorkers) {
         self.node.replica.set_workers(workers);
     }

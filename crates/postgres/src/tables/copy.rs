@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use livejoin_data::{Bump, Change, Row, StreamId, TableId, WaitingStreams};
 use livejoin_writer::{
-    Footprint, LogWriter, PartitionedRow, Replica, RouteMove, RowAccess, RowStore, SpilledWrites, TableStage,
-    UpcomingChange,
+    Footprint, LogWriter, PartitionedRow, RouteMove, RowAccess, RowStore, SpilledWrites, TableStage, UpcomingChange,
+    WriterReplica,
 };
 use pg_walstream::ColumnInfo;
 
@@ -49,7 +49,7 @@ pub(crate) struct CopiedRow {
 
 impl CopiedRow {
     /// Prefetches the next `rows` of `table`, if `index` starts a batch.
-    pub fn prefetch_batch(replica: &Replica, table: TableId, rows: &[Self], index: usize) {
+    pub fn prefetch_batch(replica: &WriterReplica, table: TableId, rows: &[Self], index: usize) {
         if index.is_multiple_of(RowStore::PREFETCH_ROW_COUNT) {
             let batch = rows[index..].iter().take(RowStore::PREFETCH_ROW_COUNT);
             replica.get_store().prefetch_rows(batch.map(|row| RowAccess {
@@ -123,7 +123,7 @@ impl TableCopy {
     }
 
     pub fn start_backfill(
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         id: TableId,
         mapping: Arc<TableMapping>,
         snapshot: CopySnapshot,
@@ -250,7 +250,7 @@ impl TableCopy {
     /// Takes `change.converted`, if it is from this copy's converter.
     pub fn apply_row_change(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         writer: TransactionId,
         change: &mut RowChange,
         columns: &[ColumnInfo],
@@ -292,7 +292,7 @@ impl TableCopy {
     /// has got the change as a patch.
     fn convert_change(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         xid: u32,
         change: &RowChange,
         arena: &Bump,
@@ -382,7 +382,7 @@ impl TableCopy {
         }
     }
 
-    fn limit_buffer(&mut self, replica: &Replica, xid: u32) {
+    fn limit_buffer(&mut self, replica: &WriterReplica, xid: u32) {
         if self.buffers.get(&xid).is_some_and(|writes| writes.rows.len() > BUFFERED_ROW_COUNT_MAX) {
             self.spill_transaction(replica, xid);
         }
@@ -400,7 +400,7 @@ impl TableCopy {
         }
     }
 
-    fn write_row(&mut self, replica: &mut Replica, writer: TransactionId, key: Vec<u8>, write: Write) {
+    fn write_row(&mut self, replica: &mut WriterReplica, writer: TransactionId, key: Vec<u8>, write: Write) {
         self.contention.record_write(writer.xid, &key);
         if let Some(backfill) = &mut self.backfill {
             backfill.remove_patch(&key);
@@ -422,7 +422,7 @@ impl TableCopy {
         }
     }
 
-    fn write_large_row(&mut self, replica: &Replica, RedoEntry { writer, key, write }: RedoEntry) {
+    fn write_large_row(&mut self, replica: &WriterReplica, RedoEntry { writer, key, write }: RedoEntry) {
         let old_row =
             CommittedRows { store: replica.get_store(), table: self.id, unapplied: &self.unapplied }.get_row(&key);
         let is_contending = self.contention.contending_xids.contains(&writer.xid);
@@ -434,7 +434,7 @@ impl TableCopy {
         large.set_write(writer, &key, write);
     }
 
-    fn stage_row(&mut self, replica: &mut Replica, key: &[u8], row: Option<&[u8]>) {
+    fn stage_row(&mut self, replica: &mut WriterReplica, key: &[u8], row: Option<&[u8]>) {
         let row = row.map(|row| PartitionedRow { partition: self.mapping.get_partition(row), row });
         self.stage.as_mut().expect("the copy has a stage").write_row(replica, key, row);
     }
@@ -442,7 +442,7 @@ impl TableCopy {
     /// A truncation of at most `bytes_max` is buffered as deletes.
     pub fn apply_truncation(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         writer: TransactionId,
         relation_ids: &[u32],
         bytes_max: usize,
@@ -491,7 +491,7 @@ impl TableCopy {
 
     /// Moves the writes of the open transaction `xid` out of memory, and its further writes go there too. The owner then
     /// calls `continue_writes` until `has_pending_writes` is false.
-    pub fn spill_transaction(&mut self, replica: &Replica, xid: u32) {
+    pub fn spill_transaction(&mut self, replica: &WriterReplica, xid: u32) {
         tracing::info!(table = self.get_name(), xid, "a large transaction is staged");
         if self.stage.is_some() {
             self.spilled_xids.insert(xid);
@@ -528,7 +528,7 @@ impl TableCopy {
     /// While a spilled transaction runs, it locks its rows, so other commits pass it. One that `snapshot` reports as
     /// ended may have been aborted by a crash, which the stream reports late. No commit passes it in a routed table,
     /// since routes would be resolved through its uncommitted rows.
-    pub fn prepare_commit(&mut self, replica: &Replica, xid: u32, snapshot: &XidSnapshot) -> bool {
+    pub fn prepare_commit(&mut self, replica: &WriterReplica, xid: u32, snapshot: &XidSnapshot) -> bool {
         let has_ended = self.spilled_xids.iter().any(|&spilled| spilled == xid || snapshot.has_ended(spilled));
         let has_deferred_routing = self.stage.is_some() && replica.get_router().is_table_routed(self.id);
         let has_fallen_behind = (has_ended || has_deferred_routing) && !std::mem::replace(&mut self.is_behind, true);
@@ -537,7 +537,7 @@ impl TableCopy {
 
     /// Makes the large writes of the committing transaction `xid` unapplied, and adds a slice of up to `row_count_max`
     /// unapplied writes to its buffer. Returns whether the footprints need a deploy.
-    pub fn prepare_large_writes(&mut self, replica: &Replica, xid: u32, row_count_max: usize) -> bool {
+    pub fn prepare_large_writes(&mut self, replica: &WriterReplica, xid: u32, row_count_max: usize) -> bool {
         let large = self.large_writes.remove(&xid);
         let has_new_footprint = large.is_some();
         self.unapplied.extend(large);
@@ -568,7 +568,7 @@ impl TableCopy {
     }
 
     /// Calls `Footprint::follow_moves`. Returns whether the footprints need a deploy.
-    pub fn follow_moves(&mut self, replica: &Replica, moves: &[RouteMove]) -> bool {
+    pub fn follow_moves(&mut self, replica: &WriterReplica, moves: &[RouteMove]) -> bool {
         let router = replica.get_router();
         self.large_writes.values_mut().for_each(|large| _ = large.footprint.follow_moves(router, moves, false));
         self.unapplied
@@ -608,7 +608,12 @@ impl TableCopy {
 
     /// Stages up to `row_count_max` writes, or adds them to the newest commit of `writer`. Returns the number of changes
     /// that it added there.
-    pub fn continue_writes(&mut self, replica: &mut Replica, writer: &mut LogWriter, row_count_max: usize) -> u64 {
+    pub fn continue_writes(
+        &mut self,
+        replica: &mut WriterReplica,
+        writer: &mut LogWriter,
+        row_count_max: usize,
+    ) -> u64 {
         if let Some(large) = self.large_writes.values_mut().find(|large| large.has_redo_entries()) {
             let entries = large.take_redo_entries(row_count_max);
             prefetch_changes(
@@ -646,7 +651,7 @@ impl TableCopy {
     }
 
     /// Adds up to about `bytes_target` of staged changes to the newest commit of `writer`, and returns their bytes.
-    pub fn flush_stage(&mut self, replica: &mut Replica, writer: &mut LogWriter, bytes_target: usize) -> usize {
+    pub fn flush_stage(&mut self, replica: &mut WriterReplica, writer: &mut LogWriter, bytes_target: usize) -> usize {
         let Some(stage) = self.stage.as_mut().filter(|_| self.is_behind) else { return 0 };
         let position = writer.get_version().position;
         let add_change = |stream, change: Change<'_>| add_logged_change(&self.mapping, writer, stream, change);
@@ -661,7 +666,7 @@ impl TableCopy {
         byte_count
     }
 
-    pub fn add_copied_rows(&mut self, replica: &mut Replica, rows: &[CopiedRow]) -> Result<(), String> {
+    pub fn add_copied_rows(&mut self, replica: &mut WriterReplica, rows: &[CopiedRow]) -> Result<(), String> {
         let (Some(backfill), Some(stage)) = (&mut self.backfill, &mut self.stage) else {
             unreachable!("a copy delivers no rows after its end");
         };
@@ -701,7 +706,7 @@ impl TableCopy {
 }
 
 /// Prefetches the rows that applying and routing `changes` will read.
-pub(super) fn prefetch_changes<'a>(replica: &Replica, changes: impl Iterator<Item = UpcomingChange<'a>> + Clone) {
+pub(super) fn prefetch_changes<'a>(replica: &WriterReplica, changes: impl Iterator<Item = UpcomingChange<'a>> + Clone) {
     let accesses = changes.clone().map(|it| RowAccess { table: it.table, key: it.key, insert_partition: None });
     replica.get_store().prefetch_rows(accesses);
     replica.get_router().prefetch_lookups(replica.get_store(), changes);

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use livejoin_data::TableId;
-use livejoin_writer::{Footprint, Replica, RowStore, SpilledWrites};
+use livejoin_writer::{Footprint, RowStore, SpilledWrites, WriterReplica};
 
 use super::writes::{RedoEntry, TableWrites, Write};
 use crate::decoder::TransactionId;
@@ -42,7 +42,7 @@ pub(super) struct LargeWrites {
 }
 
 impl LargeWrites {
-    pub fn new(replica: &Replica, table: TableId, xid: u32, buffer: TableWrites) -> Self {
+    pub fn new(replica: &WriterReplica, table: TableId, xid: u32, buffer: TableWrites) -> Self {
         Self {
             writes: SpilledWrites::new(replica.get_store()),
             footprint: Footprint::new(replica.get_router(), table),
@@ -62,7 +62,7 @@ impl LargeWrites {
     /// Adds `write` to the footprint. It replaces `old_row`, unless another commit may change that before this one.
     pub fn mark_write(
         &mut self,
-        replica: &Replica,
+        replica: &WriterReplica,
         mapping: &TableMapping,
         old_row: Option<&[u8]>,
         write: &Write,

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, Schema, TableId, WaitingStreams};
-use livejoin_writer::{LogWriter, Replica, UpcomingChange};
+use livejoin_writer::{LogWriter, UpcomingChange, WriterReplica};
 use pg_walstream::ColumnInfo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -100,7 +100,7 @@ impl Mappings {
 impl Tables {
     /// `revisions` describes the tables of the deployed application whose rows are exact.
     pub fn new(
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         mappings: Mappings,
         revisions: &BTreeMap<TableId, Arc<TableRevision>>,
         transaction_bytes_max: usize,
@@ -131,7 +131,7 @@ impl Tables {
     }
 
     /// Frees the copies whose rows in the replica differ from those in the log, and returns their ids.
-    pub fn discard_unlogged_copies(self, replica: &mut Replica) -> Vec<TableId> {
+    pub fn discard_unlogged_copies(self, replica: &mut WriterReplica) -> Vec<TableId> {
         let unlogged_copies = self.copies.iter().filter(|copy| !copy.is_live || !copy.is_logged());
         unlogged_copies.map(|copy| copy.id).inspect(|&id| replica.drop_table(id)).collect()
     }
@@ -188,8 +188,8 @@ impl Tables {
     /// Calls `update` with every copy, and discards those for which it fails.
     fn update_copies(
         &mut self,
-        replica: &mut Replica,
-        mut update: impl FnMut(&mut TableCopy, &mut Replica) -> Result<(), String>,
+        replica: &mut WriterReplica,
+        mut update: impl FnMut(&mut TableCopy, &mut WriterReplica) -> Result<(), String>,
     ) {
         for index in (0..self.copies.len()).rev() {
             if let Err(cause) = update(&mut self.copies[index], replica) {
@@ -198,7 +198,7 @@ impl Tables {
         }
     }
 
-    fn discard_copy(&mut self, replica: &mut Replica, index: usize, cause: String) {
+    fn discard_copy(&mut self, replica: &mut WriterReplica, index: usize, cause: String) {
         let copy = self.remove_copy(replica, index);
         if copy.is_live {
             tracing::warn!(table = copy.get_name(), cause, "the stored rows of a table are no longer exact");
@@ -208,7 +208,7 @@ impl Tables {
         }
     }
 
-    fn remove_copy(&mut self, replica: &mut Replica, index: usize) -> TableCopy {
+    fn remove_copy(&mut self, replica: &mut WriterReplica, index: usize) -> TableCopy {
         let copy = self.copies.remove(index);
         replica.drop_table(copy.id);
         self.is_deploy_due = true;
@@ -216,7 +216,7 @@ impl Tables {
         copy
     }
 
-    fn remove_copies(&mut self, replica: &mut Replica, is_unused: impl Fn(&Self, &TableCopy) -> bool) {
+    fn remove_copies(&mut self, replica: &mut WriterReplica, is_unused: impl Fn(&Self, &TableCopy) -> bool) {
         while let Some(index) = self.copies.iter().position(|copy| is_unused(self, copy)) {
             self.remove_copy(replica, index);
         }
@@ -230,7 +230,7 @@ impl Tables {
     }
 
     /// Continues with a newer catalog or other applications, and keeps the copies that are exact under them.
-    pub fn set_mappings(&mut self, replica: &mut Replica, mappings: Mappings) {
+    pub fn set_mappings(&mut self, replica: &mut WriterReplica, mappings: Mappings) {
         self.mappings = mappings;
         // The mapping of a staged copy depends on whether the live one is kept.
         for is_live in [true, false] {
@@ -249,7 +249,7 @@ impl Tables {
     }
 
     /// Makes each deployed query that the catalog has given another meaning wait until the stream has reached that catalog.
-    fn delay_changed_queries(&mut self, replica: &Replica) {
+    fn delay_changed_queries(&mut self, replica: &WriterReplica) {
         let current = self.mappings.current.clone();
         let queries_sql = current.application.get_queries_sql();
         let Some(deployed) = replica.get_application().filter(|it| it.get_queries_sql() == queries_sql) else { return };
@@ -274,18 +274,18 @@ impl Tables {
     }
 
     /// Abandons the pending deploy.
-    pub fn clear_target(&mut self, replica: &mut Replica) {
+    pub fn clear_target(&mut self, replica: &mut WriterReplica) {
         self.set_mappings(replica, Mappings { current: self.mappings.current.clone(), target: None });
     }
 
     /// Discards the copies of the table that has `relation_id` in PostgreSQL.
-    pub fn discard_table(&mut self, replica: &mut Replica, relation_id: u32, cause: &str) {
+    pub fn discard_table(&mut self, replica: &mut WriterReplica, relation_id: u32, cause: &str) {
         self.update_copies(replica, |copy, _| {
             if copy.mapping.upstream.id == relation_id { Err(cause.to_owned()) } else { Ok(()) }
         });
     }
 
-    pub fn apply_check(&mut self, replica: &mut Replica, check: CatalogCheck) {
+    pub fn apply_check(&mut self, replica: &mut WriterReplica, check: CatalogCheck) {
         self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids;
         self.transactions.committed_xids.retain(|&xid| !check.snapshot.has_ended(xid));
         for &xid in &check.ineffective_xids {
@@ -295,7 +295,7 @@ impl Tables {
         self.confirm_partitions(replica);
     }
 
-    fn confirm_partitions(&mut self, replica: &mut Replica) {
+    fn confirm_partitions(&mut self, replica: &mut WriterReplica) {
         let (snapshot, mut has_changed) = (self.check.snapshot.clone(), false);
         self.update_copies(replica, |copy, _| {
             let old_reason = copy.find_wait_reason();
@@ -318,7 +318,7 @@ impl Tables {
     }
 
     /// Prefetches the rows that applying and routing `changes` will read. It has no other effect, so a key may be outdated.
-    pub fn prefetch_rows<'a>(&mut self, replica: &Replica, changes: impl Iterator<Item = &'a RowChange>) {
+    pub fn prefetch_rows<'a>(&mut self, replica: &WriterReplica, changes: impl Iterator<Item = &'a RowChange>) {
         self.arena.reset();
         let mut upcoming = Vec::new();
         for change in changes {
@@ -346,7 +346,7 @@ impl Tables {
     }
 
     /// `continue_writes` must follow until it returns `None`.
-    pub fn apply_change(&mut self, replica: &mut Replica, writer: TransactionId, change: Change) {
+    pub fn apply_change(&mut self, replica: &mut WriterReplica, writer: TransactionId, change: Change) {
         if self.is_ineffective(writer.xid) && !matches!(change, Change::Report(_)) {
             return;
         }
@@ -391,7 +391,7 @@ impl Tables {
         self.enforce_memory_limit(replica);
     }
 
-    pub fn abort_transaction(&mut self, replica: &mut Replica, aborted: TransactionId) {
+    pub fn abort_transaction(&mut self, replica: &mut WriterReplica, aborted: TransactionId) {
         if aborted.subtransaction_xid == aborted.xid {
             self.transactions.open_relation_ids.remove(&aborted.xid);
         }
@@ -399,7 +399,7 @@ impl Tables {
     }
 
     /// Spills the largest buffers until the writes of all open transactions fit `transaction_bytes_max`.
-    fn enforce_memory_limit(&mut self, replica: &mut Replica) {
+    fn enforce_memory_limit(&mut self, replica: &mut WriterReplica) {
         while self.copies.iter().flat_map(TableCopy::list_buffers).map(|(_, bytes)| bytes).sum::<usize>()
             > self.transaction_bytes_max
         {
@@ -413,7 +413,7 @@ impl Tables {
     }
 
     /// Must precede the deploy before `commit`, which also gets up to `slice_row_count` unapplied writes of each table.
-    pub fn prepare_commit(&mut self, replica: &mut Replica, commit: &Commit, slice_row_count: usize) {
+    pub fn prepare_commit(&mut self, replica: &mut WriterReplica, commit: &Commit, slice_row_count: usize) {
         let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
         let (xid, mut has_changed) = (commit.transaction_id, false);
         if self.check.unreported_rollback_xids.contains(&xid) {
@@ -442,7 +442,7 @@ impl Tables {
         }
     }
 
-    fn prepare_large_writes(&mut self, replica: &Replica, xid: u32, slice_row_count: usize) {
+    fn prepare_large_writes(&mut self, replica: &WriterReplica, xid: u32, slice_row_count: usize) {
         for copy in &mut self.copies {
             self.is_deploy_due |= copy.prepare_large_writes(replica, xid, slice_row_count);
         }
@@ -474,7 +474,7 @@ impl Tables {
     /// that it added to `writer`, or `None` if no write is left.
     pub fn continue_writes(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         writer: &mut LogWriter,
         row_count_max: usize,
     ) -> Option<u64> {
@@ -483,7 +483,7 @@ impl Tables {
     }
 
     /// Adds about `bytes_target` of staged changes to the newest commit of `writer`, in equal shares per copy.
-    pub fn flush_stages(&mut self, replica: &mut Replica, writer: &mut LogWriter, bytes_target: usize) {
+    pub fn flush_stages(&mut self, replica: &mut WriterReplica, writer: &mut LogWriter, bytes_target: usize) {
         let copy_count = self.copies.iter().filter(|copy| copy.needs_commit()).count();
         for copy in self.copies.iter_mut().filter(|copy| copy.needs_commit()) {
             copy.flush_stage(replica, writer, bytes_target.div_ceil(copy_count));

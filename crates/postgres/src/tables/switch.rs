@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
 use livejoin_sql::{Application, RequiredRoutings};
-use livejoin_writer::Replica;
+use livejoin_writer::WriterReplica;
 
 use super::copy::TableCopy;
 use super::{CopiedRow, CopySnapshot, Mappings, Tables};
@@ -115,7 +115,7 @@ impl Tables {
     /// `is_snapshot_current`. Returns the mapping by which the session encodes the rows of `snapshot`.
     pub fn start_backfill(
         &mut self,
-        replica: &mut Replica,
+        replica: &mut WriterReplica,
         ids: &mut impl TableIds,
         requested: &TableMapping,
         snapshot: CopySnapshot,
@@ -141,7 +141,7 @@ impl Tables {
         self.copies.iter().find(|copy| copy.id == id).map(TableCopy::get_pending_count)
     }
 
-    pub fn add_copied_rows(&mut self, replica: &mut Replica, id: TableId, rows: &[CopiedRow]) {
+    pub fn add_copied_rows(&mut self, replica: &mut WriterReplica, id: TableId, rows: &[CopiedRow]) {
         self.update_copies(
             replica,
             |copy, replica| if copy.id == id { copy.add_copied_rows(replica, rows) } else { Ok(()) },
@@ -149,7 +149,7 @@ impl Tables {
     }
 
     /// `result` tells whether the session has read every row of the snapshot.
-    pub fn finish_copy(&mut self, replica: &mut Replica, id: TableId, result: Result<(), String>) {
+    pub fn finish_copy(&mut self, replica: &mut WriterReplica, id: TableId, result: Result<(), String>) {
         self.update_copies(replica, |copy, _| {
             if copy.id == id { result.clone().and_then(|()| copy.finish_copy()) } else { Ok(()) }
         });
@@ -177,7 +177,7 @@ impl Tables {
 
     /// Makes the complete staged copies live. While a deploy is pending, that happens for all its tables at once.
     /// Returns whether the target has become the current mapping.
-    pub fn switch_copies(&mut self, replica: &mut Replica) -> bool {
+    pub fn switch_copies(&mut self, replica: &mut WriterReplica) -> bool {
         let is_ready = |mapping: &Arc<TableMapping>| match self.find_copy(&mapping.table.name, false) {
             Some(copy) => self.can_switch_to(copy),
             None => self.find_copy_cause(mapping).is_none() || self.is_left_waiting(mapping),
@@ -192,7 +192,7 @@ impl Tables {
     }
 
     /// While a deploy is pending, makes the complete copies live for which the deployed queries wait.
-    pub fn switch_awaited_copies(&mut self, replica: &mut Replica) {
+    pub fn switch_awaited_copies(&mut self, replica: &mut WriterReplica) {
         if self.mappings.target.is_none() {
             return;
         }
@@ -215,7 +215,7 @@ impl Tables {
         staged.find_wait_reason().is_none() && live.is_none_or(|live| live.list_unapplied_footprints().next().is_none())
     }
 
-    fn make_copies_live(&mut self, replica: &mut Replica, is_selected: impl Fn(&TableCopy) -> bool) {
+    fn make_copies_live(&mut self, replica: &mut WriterReplica, is_selected: impl Fn(&TableCopy) -> bool) {
         while let Some(copy) =
             self.copies.iter().find(|copy| !copy.is_live && self.can_switch_to(copy) && is_selected(copy))
         {

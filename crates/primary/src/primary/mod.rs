@@ -19,7 +19,7 @@ use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
 use livejoin_writer::{
-    LogWriter, NodeEvent, Replica, ReplicaWorkers, SYSTEM_TABLE, UpstreamProgress, WriterConfig, WriterNode,
+    LogWriter, NodeEvent, ReplicaWorkers, SYSTEM_TABLE, UpstreamProgress, WriterConfig, WriterNode, WriterReplica,
 };
 use serde_json::json;
 
@@ -108,7 +108,7 @@ impl<Caller> Primary<Caller> {
             ReaderConfig { log_servers: log_servers.clone(), seed, pending_bytes_max: READER_PENDING_BYTES_MAX };
         let writer_config =
             WriterConfig { name, log_servers, commit_interval, buffer_bytes_max: UNCOMMITTED_BYTES_MAX };
-        let mut replica = Replica::new(reader_config, metrics.reader.clone());
+        let mut replica = WriterReplica::new(reader_config, metrics.reader.clone());
         replica.enable_undo(config.undo_bytes_max);
         let mut writer = LogWriter::new(writer_config);
         writer.set_metrics(metrics.writer.clone());
@@ -147,7 +147,7 @@ impl<Caller> Primary<Caller> {
         self.queue.responses.pop_front()
     }
 
-    /// See [`Replica::set_workers`].
+    /// See [`WriterReplica::set_workers`].
     pub fn set_workers(&mut self, workers: ReplicaWorkers) {
         self.node.replica.set_workers(workers);
     }
@@ -187,7 +187,7 @@ impl<Caller> Primary<Caller> {
         self.node.replica.get_application().map(|application| application.get_schema())
     }
 
-    pub fn get_replica(&self) -> &Replica {
+    pub fn get_replica(&self) -> &WriterReplica {
         &self.node.replica
     }
 

@@ -115,7 +115,7 @@ impl Rules<'_> {
                     databases.chain([database]).any(|database| !view.is_allowed(database, deployment))
                 }
                 error_code::UNKNOWN_QUERY => view.get_definition(deployment).is_none(),
-                "query_failed" => view.evaluate_query(database, deployment).is_none(),
+                error_code::QUERY_FAILED => view.evaluate_query(database, deployment).is_none(),
                 _ => false,
             }
         });

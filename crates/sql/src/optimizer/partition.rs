@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{DataType, FanOut, Route, RouteLink, Schema, Table};
+use livejoin_data::{DataType, FanOut, Route, RouteHop, Schema, Table};
 
 use crate::plan::{JoinKind, Node, Operator, Recursion, Scalar, Scan, Variable};
 use crate::relation::{VariableSet, Variables};
@@ -118,8 +118,8 @@ impl RoutedRow {
         exists.then(|| matches.iter().map(|(index, _)| *index).collect())
     }
 
-    /// Returns the link from a row of `table` that satisfies `equalities` to this row and those with the same values.
-    fn match_referrer(&self, table: &Table, equalities: &[(usize, Term)]) -> Option<RouteLink> {
+    /// Returns the hop from a row of `table` that satisfies `equalities` to this row and those with the same values.
+    fn match_referrer(&self, table: &Table, equalities: &[(usize, Term)]) -> Option<RouteHop> {
         let mut referrer_columns = BTreeMap::new();
         let mut has_witness = false;
         for (index, term) in equalities {
@@ -133,13 +133,13 @@ impl RoutedRow {
             if starts_at_primary_key { table.primary_key.clone() } else { referrer_columns.keys().copied().collect() };
         let referrer_columns = columns.iter().map(|index| referrer_columns[index]).collect();
         let fan_out = Some(FanOut { referrer_columns, starts_at_primary_key });
-        has_witness.then_some(RouteLink { columns, table: self.route.table, fan_out })
+        has_witness.then_some(RouteHop { columns, table: self.route.table, fan_out })
     }
 
-    /// Returns the route of `table` whose first link is `link`, which leads to this row.
-    fn extend_route(&self, table: &Table, link: RouteLink) -> Route {
-        let links = std::iter::once(link).chain(self.route.links.iter().cloned()).collect();
-        Route { table: table.id, links, column: self.route.column }
+    /// Returns the route of `table` whose first hop is `hop`, which leads to this row.
+    fn extend_route(&self, table: &Table, hop: RouteHop) -> Route {
+        let hops = std::iter::once(hop).chain(self.route.hops.iter().cloned()).collect();
+        Route { table: table.id, hops, column: self.route.column }
     }
 
     /// Records that `alias` is NULL or equal to `variable`.
@@ -302,11 +302,11 @@ impl<'a> Analysis<'a> {
         let declared_column = table.partition_column.filter(|index| pinned_indexes.contains(index));
         let own_column = declared_column.or(pinned_indexes.first().copied().filter(|_| self.is_routable));
         let route = match own_column {
-            Some(column) => Some(Route { table: table.id, links: Vec::new(), column }),
-            None => self.find_linked_route(table, &equalities, existing_rows),
+            Some(column) => Some(Route { table: table.id, hops: Vec::new(), column }),
+            None => self.find_joined_route(table, &equalities, existing_rows),
         };
         let route = route.filter(|_| declared_column.is_some() || self.schema.partition_count > 1);
-        let is_declared = |route: &Route| route.links.is_empty() && table.partition_column == Some(route.column);
+        let is_declared = |route: &Route| route.hops.is_empty() && table.partition_column == Some(route.column);
         scan.is_confined = route.as_ref().is_some_and(is_declared);
         scan.route = route.clone().filter(|_| !scan.is_confined);
         let route = route?;
@@ -332,24 +332,24 @@ impl<'a> Analysis<'a> {
         Some(self.routed_rows.len() - 1)
     }
 
-    /// Returns the route of `table` through a routed row that has the fewest fan-out links, and then the fewest links.
-    fn find_linked_route(
+    /// Returns the route of `table` through a routed row that has the fewest fan-out hops, and then the fewest hops.
+    fn find_joined_route(
         &self,
         table: &Table,
         equalities: &[(usize, Term)],
         existing_rows: &[RoutedRowId],
     ) -> Option<Route> {
         let routes = self.routed_rows.iter().enumerate().filter_map(|(id, row)| {
-            let linked_table = self.schema.get_table(row.route.table).expect("the plan was built from this schema");
-            let link = match row.match_key(&linked_table.primary_key, equalities, existing_rows.contains(&id)) {
-                Some(columns) if linked_table.id == table.id && columns == table.primary_key => {
+            let joined_table = self.schema.get_table(row.route.table).expect("the plan was built from this schema");
+            let hop = match row.match_key(&joined_table.primary_key, equalities, existing_rows.contains(&id)) {
+                Some(columns) if joined_table.id == table.id && columns == table.primary_key => {
                     return Some(row.route.clone());
                 }
-                Some(columns) => RouteLink { columns, table: linked_table.id, fan_out: None },
+                Some(columns) => RouteHop { columns, table: joined_table.id, fan_out: None },
                 None => row.match_referrer(table, equalities)?,
             };
-            Some(row.extend_route(table, link))
+            Some(row.extend_route(table, hop))
         });
-        routes.min_by_key(|route| (route.links.iter().filter(|link| link.fan_out.is_some()).count(), route.links.len()))
+        routes.min_by_key(|route| (route.hops.iter().filter(|hop| hop.fan_out.is_some()).count(), route.hops.len()))
     }
 }

@@ -94,8 +94,8 @@ impl FanOutResolver {
         partitions: &FanOutMove,
     ) {
         for &child in &graph.nodes[node].fan_out_children {
-            let read_key = |row: Option<&[u8]>| match &graph.nodes[child].route.links[0].fan_out {
-                Some(fan_out) => read_link_key(&fan_out.referrer_columns, row),
+            let read_key = |row: Option<&[u8]>| match &graph.nodes[child].route.hops[0].fan_out {
+                Some(fan_out) => read_hop_key(&fan_out.referrer_columns, row),
                 None => row.map(|_| images.key.to_vec()),
             };
             let old_key = read_key(images.old_row);
@@ -162,8 +162,8 @@ impl FanOutResolver {
     ) -> usize {
         let images = step.rows.images.get_images(image_index).expect("the commit has the queued row");
         let route_node = &step.graph.nodes[node];
-        let old_key = read_link_key(route_node.route.get_own_columns(), images.old_row);
-        let new_key = read_link_key(route_node.route.get_own_columns(), images.new_row);
+        let old_key = read_hop_key(route_node.route.get_own_columns(), images.old_row);
+        let new_key = read_hop_key(route_node.route.get_own_columns(), images.new_row);
         let is_unaffected =
             images.old_row.zip(images.new_row).is_some_and(|(old, new)| route_node.columns.are_rows_equal(old, new))
                 && !old_key.as_ref().is_some_and(|key| self.queues[&node].deltas.contains_key(key))
@@ -192,7 +192,7 @@ impl FanOutResolver {
         if partitions.old_partitions.is_empty() && partitions.new_partitions.is_empty() {
             return 0;
         }
-        if route.links[0].starts_at_primary_key() {
+        if route.hops[0].starts_at_primary_key() {
             let stored = store.get_row(route.table, &key);
             return stored.map_or(0, |stored| self.move_unchanged_row(step, node, &key, &stored.row, &partitions));
         }
@@ -248,7 +248,7 @@ impl FanOutResolver {
 }
 
 /// Returns the key encoding of `columns`, unless `row` is missing or one of them is NULL.
-fn read_link_key(columns: &[usize], row: Option<&[u8]>) -> Option<Vec<u8>> {
+fn read_hop_key(columns: &[usize], row: Option<&[u8]>) -> Option<Vec<u8>> {
     let mut key = Vec::new();
     write_parent_key(&mut key, columns, row?).then_some(key)
 }

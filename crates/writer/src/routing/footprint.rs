@@ -197,7 +197,7 @@ impl RouteGraph {
     /// Returns whether replacing one of `rows` by the other can change the partitions of the row or of its descendants.
     fn is_move(&self, node: NodeId, rows: [Option<&[u8]>; 2]) -> bool {
         let [Some(old), Some(new)] = rows else { return true };
-        let fan_outs = self.list_children(node).filter_map(|child| self.nodes[child].route.links[0].fan_out.as_ref());
+        let fan_outs = self.list_children(node).filter_map(|child| self.nodes[child].route.hops[0].fan_out.as_ref());
         let mut columns = fan_outs.flat_map(|it| &it.referrer_columns).chain(self.nodes[node].route.get_own_columns());
         columns.any(|&index| Row::new(old).get_encoded(index).as_bytes() != Row::new(new).get_encoded(index).as_bytes())
     }
@@ -223,30 +223,30 @@ impl RouteGraph {
         referrer_count: &mut usize,
     ) {
         let (route, mut key) = (&self.nodes[node].route, Vec::new());
-        let Some((link, linked_node)) = route.links.first().zip(self.nodes[node].parent) else {
+        let Some((hop, joined_node)) = route.hops.first().zip(self.nodes[node].parent) else {
             return partitions.push(self.get_own_partition(node, row).unwrap_or(NULL_PARTITION));
         };
-        if !write_parent_key(&mut key, &link.columns, row) {
+        if !write_parent_key(&mut key, &hop.columns, row) {
             return partitions.push(NULL_PARTITION);
         }
-        let Some(fan_out) = &link.fan_out else {
-            let parent = store.get_row(link.table, &key);
+        let Some(fan_out) = &hop.fan_out else {
+            let parent = store.get_row(hop.table, &key);
             return parent
                 .iter()
-                .for_each(|it| self.collect_partitions(store, linked_node, &it.row, partitions, referrer_count));
+                .for_each(|it| self.collect_partitions(store, joined_node, &it.row, partitions, referrer_count));
         };
         // A row whose columns only have the same hash adds a needless partition.
-        let mut next_id = store.find_first_child(link.table, &fan_out.referrer_columns, &key);
+        let mut next_id = store.find_first_child(hop.table, &fan_out.referrer_columns, &key);
         while let Some(id) = next_id.filter(|_| *referrer_count <= REFERRER_COUNT_MAX) {
             *referrer_count += 1;
             self.collect_partitions(
                 store,
-                linked_node,
-                &store.get_row_by_id(link.table, id).row,
+                joined_node,
+                &store.get_row_by_id(hop.table, id).row,
                 partitions,
                 referrer_count,
             );
-            next_id = store.find_next_child(link.table, &fan_out.referrer_columns, id);
+            next_id = store.find_next_child(hop.table, &fan_out.referrer_columns, id);
         }
     }
 }

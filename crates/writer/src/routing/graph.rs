@@ -13,13 +13,13 @@ pub(super) type NodeId = usize;
 
 pub(super) struct RouteNode {
     pub route: Route,
-    /// The node of the route that the first link leads to. Its id is lower.
+    /// The node of the route that the first hop leads to. Its id is lower.
     pub parent: Option<NodeId>,
     pub has_fan_out: bool,
     /// The nodes without a fan-out whose parent this is.
     pub children: Vec<NodeId>,
     pub fan_out_children: Vec<NodeId>,
-    /// The columns that the node copies, or that a link to or from it compares.
+    /// The columns that the node copies, or that a hop to or from it compares.
     pub columns: ColumnMask,
     /// `None` if the route only leads to others.
     pub output: Option<Output>,
@@ -142,7 +142,7 @@ impl RouteGraph {
         if let Some(id) = self.find_node(route) {
             return id;
         }
-        let parent = route.get_linked_route().map(|parent_route| self.ensure_node(&parent_route));
+        let parent = route.get_joined_route().map(|parent_route| self.ensure_node(&parent_route));
         let id = self.nodes.len();
         let has_fan_out = route.has_fan_out();
         self.nodes.push(RouteNode {
@@ -159,12 +159,12 @@ impl RouteGraph {
         if let Some(parent) = parent {
             let RouteNode { children, fan_out_children, .. } = &mut self.nodes[parent];
             if has_fan_out { fan_out_children } else { children }.push(id);
-            route.links[0].fan_out.iter().for_each(|fan_out| self.add_columns(parent, &fan_out.referrer_columns));
+            route.hops[0].fan_out.iter().for_each(|fan_out| self.add_columns(parent, &fan_out.referrer_columns));
         }
         id
     }
 
-    /// Returns the partition of `row` by the route of `node`, which has no link.
+    /// Returns the partition of `row` by the route of `node`, which has no hop.
     pub fn get_own_partition(&self, node: NodeId, row: &[u8]) -> Option<PartitionId> {
         let value = Row::new(row).get(self.nodes[node].route.column);
         (!value.is_null()).then(|| get_partition(value, self.partition_count))
@@ -179,13 +179,13 @@ impl RouteGraph {
         state: State,
     ) -> Option<PartitionId> {
         let RouteNode { route, parent, .. } = &self.nodes[node];
-        let Some((link, parent)) = route.links.first().zip(*parent) else {
+        let Some((hop, parent)) = route.hops.first().zip(*parent) else {
             return self.get_own_partition(node, row);
         };
-        if !write_parent_key(rows.key, &link.columns, row) {
+        if !write_parent_key(rows.key, &hop.columns, row) {
             return None;
         }
-        let parent_row = rows.images.get_row(rows.store, link.table, rows.key, state)?;
+        let parent_row = rows.images.get_row(rows.store, hop.table, rows.key, state)?;
         self.resolve_partition(parent, &parent_row, rows, state)
     }
 }

@@ -1,7 +1,7 @@
 //! Computes the routings of a snapshot on any number of threads, without the row store.
 //!
 //! The rows of a snapshot do not change, and its tables are loaded one after another, each after those that its routes lead
-//! to. Loading a table records the partitions of its keys in a [`PartitionTable`] for each link to it. So a row needs one
+//! to. Loading a table records the partitions of its keys in a [`PartitionTable`] for each hop to it. So a row needs one
 //! lookup per route, however long that is.
 //!
 //! A routing that cannot be computed like that is left to a backfill: one whose tables form a cycle with those of the
@@ -35,7 +35,7 @@ pub struct LoadedRow<'a> {
 /// The state of a node of the graph.
 #[derive(Default)]
 struct LoadNode {
-    /// Collected while the table of the node's first link is loaded, and then moved to `partitions`.
+    /// Collected while the table of the node's first hop is loaded, and then moved to `partitions`.
     references: Mutex<Vec<Reference>>,
     partitions: RwLock<PartitionTable>,
     /// The work that the node has spent beyond what its lookups have earned.
@@ -127,7 +127,7 @@ impl LoadRouter {
     /// Returns the index of each of `rows` with each of its partitions. The result is incomplete if the node is abandoned.
     fn find_partitions(&self, id: NodeId, rows: &[LoadedRow<'_>]) -> Vec<(usize, PartitionId)> {
         let (route, rows) = (&self.graph.nodes[id].route, rows.iter().enumerate());
-        if route.links.is_empty() {
+        if route.hops.is_empty() {
             return rows.filter_map(|(index, it)| Some((index, self.graph.get_own_partition(id, it.row)?))).collect();
         }
         let (table, mut key) = (self.nodes[id].partitions.read().expect(POISON_MESSAGE), Vec::new());
@@ -162,7 +162,7 @@ impl LoadRouter {
         placements
     }
 
-    /// `placements` are those of `rows` by the route to which the first link of the node `id` leads.
+    /// `placements` are those of `rows` by the route to which the first hop of the node `id` leads.
     fn add_references(&self, id: NodeId, rows: &[LoadedRow<'_>], placements: &[(usize, PartitionId)]) {
         if self.is_abandoned(id) {
             return;
@@ -171,10 +171,10 @@ impl LoadRouter {
         {
             return self.abandon_node(id);
         }
-        let (link, mut buffer) = (&self.graph.nodes[id].route.links[0], Vec::new());
+        let (hop, mut buffer) = (&self.graph.nodes[id].route.hops[0], Vec::new());
         let references = Vec::from_iter(placements.iter().filter_map(|&(index, partition)| {
             let LoadedRow { key, row } = rows[index];
-            let key = match &link.fan_out {
+            let key = match &hop.fan_out {
                 Some(fan_out) => {
                     write_parent_key(&mut buffer, &fan_out.referrer_columns, row).then_some(&buffer[..])?
                 }
@@ -185,13 +185,13 @@ impl LoadRouter {
         self.nodes[id].references.lock().expect(POISON_MESSAGE).extend(references);
     }
 
-    /// Builds the partition tables of the links to `table`, and frees those of its own routes.
+    /// Builds the partition tables of the hops to `table`, and frees those of its own routes.
     pub fn finish_table(&self, table: TableId) {
         for (id, (node, state)) in self.graph.nodes.iter().zip(&self.nodes).enumerate() {
             let mut partitions = state.partitions.write().expect(POISON_MESSAGE);
             if node.route.table == table {
                 *partitions = PartitionTable::default();
-            } else if node.route.links.first().is_some_and(|link| link.table == table) {
+            } else if node.route.hops.first().is_some_and(|hop| hop.table == table) {
                 *partitions =
                     PartitionTable::build(std::mem::take(&mut state.references.lock().expect(POISON_MESSAGE)));
                 // The router would overflow when it counts the references of that key.
@@ -217,16 +217,16 @@ impl LoadRouter {
     }
 }
 
-/// For each table, those that its links lead to. It has no cycle.
+/// For each table, those that its hops lead to. It has no cycle.
 #[derive(Clone, Default)]
 struct TableDependencies(BTreeMap<TableId, BTreeSet<TableId>>);
 
 impl TableDependencies {
-    /// Returns false, and changes nothing, if the links of `route` would form a cycle.
+    /// Returns false, and changes nothing, if the hops of `route` would form a cycle.
     fn add_route(&mut self, route: &Route) -> bool {
         let mut extended = self.clone();
-        for (table, link) in route.list_tables().zip(&route.links) {
-            extended.0.entry(table).or_default().insert(link.table);
+        for (table, hop) in route.list_tables().zip(&route.hops) {
+            extended.0.entry(table).or_default().insert(hop.table);
         }
         let is_acyclic = route.list_tables().all(|table| !extended.list_ancestors(table).contains(&table));
         if is_acyclic {
@@ -235,7 +235,7 @@ impl TableDependencies {
         is_acyclic
     }
 
-    /// Returns the tables that any number of links lead to from `table`.
+    /// Returns the tables that any number of hops lead to from `table`.
     fn list_ancestors(&self, table: TableId) -> BTreeSet<TableId> {
         let (mut ancestors, mut unvisited) = (BTreeSet::new(), vec![table]);
         while let Some(table) = unvisited.pop() {

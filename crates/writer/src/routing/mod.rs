@@ -326,7 +326,7 @@ impl Router {
         false
     }
 
-    /// Returns whether `continue_backfills` has work left, possibly after `Replica::build_child_indexes`.
+    /// Returns whether `continue_backfills` has work left, possibly after `WriterReplica::build_child_indexes`.
     pub fn has_unfinished_backfill(&self) -> bool {
         self.backfills.list_unfinished().next().is_some()
     }

@@ -1,4 +1,4 @@
-//! The partitions to which the keys of one link lead, for a load. It is built once, and then only read.
+//! The partitions to which the keys of one hop lead, for a load. It is built once, and then only read.
 
 use livejoin_data::PartitionId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;

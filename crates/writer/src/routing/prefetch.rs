@@ -1,12 +1,12 @@
 //! Prefetches the parents and referrers that the router will look up, for many changes at once.
 //!
-//! It covers the first link of each route. Further ancestors have fewer rows, which tend to be in the cache.
+//! It covers the first hop of each route. Further ancestors have fewer rows, which tend to be in the cache.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use livejoin_data::{RouteLink, TableId};
+use livejoin_data::{RouteHop, TableId};
 
 use super::graph::RouteGraph;
 use crate::store::{ChildAccess, write_parent_key};
@@ -37,24 +37,24 @@ pub(super) struct Prefetcher {
 
 impl Prefetcher {
     pub fn new(graph: &RouteGraph) -> Self {
-        let find_referrers = |link: &RouteLink| {
-            let columns = link.fan_out.as_ref()?.referrer_columns.clone();
-            Some(Target::Children { table: link.table, columns, reads_rows: true })
+        let find_referrers = |hop: &RouteHop| {
+            let columns = hop.fan_out.as_ref()?.referrer_columns.clone();
+            Some(Target::Children { table: hop.table, columns, reads_rows: true })
         };
         let mut tables: BTreeMap<TableId, TableLookups> = BTreeMap::new();
         for route in graph.nodes.iter().map(|node| &node.route) {
-            let Some(link) = route.links.first() else { continue };
-            let key_columns = (!link.starts_at_primary_key()).then(|| link.columns.clone());
+            let Some(hop) = route.hops.first() else { continue };
+            let key_columns = (!hop.starts_at_primary_key()).then(|| hop.columns.clone());
             let targets = tables.entry(route.table).or_default().entry(key_columns.clone()).or_default();
             targets.extend(key_columns.map(|columns| Target::Children {
                 table: route.table,
                 columns,
                 reads_rows: false,
             }));
-            targets.insert(find_referrers(link).unwrap_or(Target::Parent(link.table)));
+            targets.insert(find_referrers(hop).unwrap_or(Target::Parent(hop.table)));
             // The referrers of a parent have the same key.
-            let next_link = route.links.get(1).filter(|next| link.fan_out.is_none() && next.starts_at_primary_key());
-            targets.extend(next_link.and_then(find_referrers));
+            let next_hop = route.hops.get(1).filter(|next| hop.fan_out.is_none() && next.starts_at_primary_key());
+            targets.extend(next_hop.and_then(find_referrers));
         }
         Self { tables }
     }

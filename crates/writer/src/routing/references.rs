@@ -112,7 +112,7 @@ impl References {
         self.count_references(graph, node, &key, rows).list_partitions()
     }
 
-    /// Counts the rows to which the first link of `node` leads from `key`, in each of their partitions.
+    /// Counts the rows to which the first hop of `node` leads from `key`, in each of their partitions.
     ///
     /// The result is incomplete if the node overflows.
     pub fn count_references(
@@ -127,25 +127,25 @@ impl References {
             self.budgets.debit_work(node, counts.0.len() / CACHED_PARTITIONS_PER_WORK_UNIT);
             return counts.clone();
         }
-        let (link, store) = (&graph.nodes[node].route.links[0], rows.store);
-        let linked_node = graph.nodes[node].parent.expect("a route with a fan-out has a link");
+        let (hop, store) = (&graph.nodes[node].route.hops[0], rows.store);
+        let joined_node = graph.nodes[node].parent.expect("a route with a fan-out has a hop");
         let mut counts = ReferenceCounts::default();
-        let Some(fan_out) = &link.fan_out else {
-            if let Some(parent) = store.get_row(link.table, key) {
-                counts.add_references(&self.list_partitions(graph, linked_node, &parent.row, rows), 1);
+        let Some(fan_out) = &hop.fan_out else {
+            if let Some(parent) = store.get_row(hop.table, key) {
+                counts.add_references(&self.list_partitions(graph, joined_node, &parent.row, rows), 1);
             }
             return counts;
         };
         let columns = &fan_out.referrer_columns;
-        let mut next_id = store.find_first_child(link.table, columns, key);
+        let mut next_id = store.find_first_child(hop.table, columns, key);
         while let Some(id) = next_id.filter(|_| !self.budgets.has_overflowed(node)) {
-            let referrer = store.get_row_by_id(link.table, id);
+            let referrer = store.get_row_by_id(hop.table, id);
             if write_parent_key(rows.key, columns, &referrer.row) && *rows.key == key {
-                let partitions = self.list_partitions(graph, linked_node, &referrer.row, rows);
+                let partitions = self.list_partitions(graph, joined_node, &referrer.row, rows);
                 self.budgets.debit_work(node, partitions.len().max(1));
                 counts.add_references(&partitions, 1);
             }
-            next_id = store.find_next_child(link.table, columns, id);
+            next_id = store.find_next_child(hop.table, columns, id);
         }
         counts.consolidate_counts();
         if counts.sum_counts() >= CACHED_REFERENCE_COUNT_MIN {

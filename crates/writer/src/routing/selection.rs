@@ -110,12 +110,12 @@ impl FanOutSelection {
         ReplicatedRoute { route, retry_row_count }: &ReplicatedRoute,
         count_rows: impl Fn(TableId) -> usize,
     ) -> bool {
-        let mut fan_out_links = route.list_tables().zip(&route.links).filter(|(_, link)| link.fan_out.is_some());
+        let mut fan_out_hops = route.list_tables().zip(&route.hops).filter(|(_, hop)| hop.fan_out.is_some());
         count_rows(route.table) >= self.limits.row_count_min.max(*retry_row_count)
             && !self.suspension.has_route(route)
-            && fan_out_links.all(|(table, link)| {
+            && fan_out_hops.all(|(table, hop)| {
                 let referrer_count_max = count_rows(table).max(1).saturating_mul(self.limits.referrers_per_row_max);
-                count_rows(link.table) <= referrer_count_max
+                count_rows(hop.table) <= referrer_count_max
             })
     }
 }
