@@ -50,6 +50,11 @@ impl Compactor {
         }
     }
 
+    /// Returns a lower bound on the version of every record in a history.
+    pub fn get_oldest_version(&self) -> Option<Version> {
+        self.queue.peek().map(|Reverse(entry)| entry.version)
+    }
+
     /// Discards the records at or below `through`, and more until `history_bytes` fit `history_bytes_max`.
     pub fn compact_histories(
         &mut self,

@@ -121,6 +121,10 @@ impl Inputs {
         self.history_bytes
     }
 
+    pub fn get_oldest_history_version(&self) -> Option<Version> {
+        self.compactor.get_oldest_version()
+    }
+
     pub fn list_stale_inputs(&self, resources: &Resources) -> Vec<InputId> {
         let is_stale = |it: &LoadedLayout| {
             !self.get_readable_layout(it.input, it.layout).has_columns_of(&self.get_layout(it.input))

@@ -3,6 +3,7 @@
 //! The tasks of an instance are serial, so an expensive view delays all others in it. Yet views that share an instance
 //! share their subqueries, and a record wakes it only once. So every view starts in the plan's *shared* lane, and a
 //! tenant gets a lane of its own once its metered work has kept that instance busy. Each shape of a query has its own lanes.
+//! Such a tenant gets a second lane for its standbys, which would otherwise delay its other views.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -79,6 +80,7 @@ impl Lanes {
         plan: PlanId,
         program: &Rc<Program>,
         tenant: &Tenant,
+        is_standby: bool,
         instances: &Slab<Instance>,
     ) -> LaneChoice {
         let all_slots = self.instances_by_plan.get(&plan).map_or(&[][..], |slots| slots);
@@ -94,7 +96,11 @@ impl Lanes {
         let expelled_index = self.expelled_tenants.iter().position(|it| it.0 == plan && it.1 == *tenant);
         if let Some(slot) = find_lane(Some(tenant)) {
             expelled_index.into_iter().for_each(|index| _ = self.expelled_tenants.remove(index));
-            return LaneChoice::Existing(slot);
+            let has_purpose = |slot: &Slot| instances[*slot as usize].usage.is_for_standbys == is_standby;
+            return match slots.iter().copied().filter(has_purpose).find(|&slot| get_owner(slot) == Some(tenant)) {
+                None if self.can_reserve_lane(plan) => create_lane(Some(tenant.clone())),
+                matching_slot => LaneChoice::Existing(matching_slot.unwrap_or(slot)),
+            };
         }
         let Some(expelled_index) = expelled_index else {
             return find_lane(None).map_or_else(|| create_lane(None), LaneChoice::Existing);

@@ -26,10 +26,9 @@ use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
 use crate::replica::{EngineReplica, STEP_ROW_COUNT};
-use crate::shedding::BusyPeriod;
 use crate::update_lag::{LagSample, LoadLevel, OVERDUE_PLAN_COUNT_MAX, UpdateLag};
 use crate::verification::Verification;
-use crate::views::end_subscription;
+use crate::views::{SubscriberState, end_subscription};
 
 /// Bounds the time that one poll spends dropping views.
 const RELEASED_VIEW_COUNT_MAX: usize = 128;
@@ -51,6 +50,8 @@ pub struct EngineConfig {
     /// Bounds the parts that wait for an earlier part of their input or for its rows, and separately the large
     /// records that are being applied in slices.
     pub pending_bytes_max: usize,
+    /// Standbys advance once per this interval, and trail the log by one to two of them.
+    pub standby_interval: Duration,
     pub limits: Limits,
     pub memory_pool: MemoryPool,
     pub storage: StorageConfig,
@@ -74,7 +75,6 @@ pub struct Engine {
     loaded_partitions: LoadedPartitions,
     verification: Verification,
     update_lag: UpdateLag,
-    busy_period: BusyPeriod,
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
@@ -98,7 +98,6 @@ impl Engine {
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
             update_lag: UpdateLag::default(),
-            busy_period: BusyPeriod::default(),
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
@@ -147,7 +146,7 @@ impl Engine {
                 for view in views {
                     let id = self.gateways.close_view(Subscriber { link, view });
                     if let (Some(id), Some(replica)) = (id, &mut self.replica) {
-                        replica.views.set_receives_deltas(id, Subscriber { link, view }, false);
+                        replica.set_subscriber_state(id, Subscriber { link, view }, SubscriberState::Closed);
                         match replica.dataflow.is_view_busy(id) {
                             true => self.releases.release_subscriber(id, Subscriber { link, view }),
                             false => self.releases.add_closed_subscriber(id, Subscriber { link, view }, now),
@@ -351,7 +350,7 @@ impl Engine {
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
         for (id, subscriber) in self.gateways.closed_subscribers.drain(..) {
-            replica.views.set_receives_deltas(id, subscriber, false);
+            replica.set_subscriber_state(id, subscriber, SubscriberState::Closed);
             self.releases.retain_subscriber(id, subscriber, now);
         }
         for (id, subscriber) in
@@ -371,7 +370,11 @@ impl Engine {
             reported_index: reader.get_newest_reported_index(),
             received_index: state.head.index,
             record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
-            overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX),
+            overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX)
+                + replica.dataflow.count_overdue_standby_instances(
+                    replica.standby_schedule.get_overdue_version(),
+                    OVERDUE_PLAN_COUNT_MAX,
+                ),
         });
         let level = update_lag.get_level();
         replica.is_busy = update_lag.is_busy();
@@ -380,7 +383,7 @@ impl Engine {
         if self.availability.report.refuses_standbys
             && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
         {
-            replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX, |_| true);
+            replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX);
         }
     }
 
@@ -405,6 +408,8 @@ impl Engine {
         let overdue_version =
             if self.update_lag.is_behind_log() { committed } else { replica.find_overdue_version(now) };
         replica.dataflow.set_overdue_version(overdue_version);
+        let history_bytes_max = self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max);
+        replica.advance_standbys(committed, history_bytes_max, now);
         let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
         self.fetches.are_updates_behind = is_behind;
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
@@ -416,15 +421,8 @@ impl Engine {
             memory_pool: &self.config.memory_pool,
         });
         let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
-        replica.compact_history(
-            now,
-            committed,
-            self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max),
-        );
+        replica.compact_history(now, committed, history_bytes_max);
         replica.dataflow.is_congested = is_behind || self.fetches.has_unstarted_backlog();
-        if let Some(version) = self.busy_period.record_step(has_plan_work, committed, now) {
-            replica.drop_lagging_standbys(reader, gateways, &mut self.releases, version);
-        }
         if self.fetches.has_backlog() {
             replica.postpone_background_work(now);
         }
@@ -505,7 +503,9 @@ impl Node for Engine {
         self.reader.handle_link_closed(environment, link);
         let now = environment.get_time();
         for (id, subscriber) in self.gateways.remove_link(link) {
-            match self.replica.as_ref().expect("a view belongs to a replica").dataflow.is_view_busy(id) {
+            let replica = self.replica.as_mut().expect("a view belongs to a replica");
+            replica.set_subscriber_state(id, subscriber, SubscriberState::Closed);
+            match replica.dataflow.is_view_busy(id) {
                 true => self.releases.release_subscriber(id, subscriber),
                 false => self.releases.retain_subscriber(id, subscriber, now),
             }

@@ -25,8 +25,9 @@ use crate::input_manager::InputManager;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
 use crate::replacements::Replacements;
+use crate::standby_schedule::StandbySchedule;
 use crate::standbys::Promotions;
-use crate::views::Views;
+use crate::views::{SubscriberState, Views};
 
 /// The rows that the dataflow processes between two reads of the sockets: a few milliseconds of work.
 pub(crate) const STEP_ROW_COUNT: usize = 4096;
@@ -54,6 +55,7 @@ pub(crate) struct EngineReplica {
     pub views: Views,
     pub cost_meter: CostMeter,
     pub promotions: Promotions,
+    pub standby_schedule: StandbySchedule,
     /// Becomes `AvailabilityReport::refuses_standbys`.
     pub refuses_standbys: bool,
     /// Becomes `AvailabilityReport::is_busy`.
@@ -96,6 +98,7 @@ impl EngineReplica {
             ),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             promotions: Promotions::default(),
+            standby_schedule: StandbySchedule::new(config.standby_interval),
             refuses_standbys: false,
             is_busy: false,
             inputs: InputManager::default(),
@@ -349,6 +352,12 @@ impl EngineReplica {
     pub fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
         self.metrics.invalidated_views.inc_by(ids.len() as u64);
         ids.into_iter().for_each(|id| self.views.end_view(gateways, id, cause));
+    }
+
+    pub fn set_subscriber_state(&mut self, id: ViewId, subscriber: Subscriber, state: SubscriberState) {
+        if let Some(is_standby) = self.views.set_subscriber_state(id, subscriber, state) {
+            self.dataflow.set_view_standby(id, is_standby);
+        }
     }
 
     pub fn remove_subscriber(&mut self, id: ViewId, subscriber: Subscriber) {

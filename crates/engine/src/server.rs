@@ -20,6 +20,7 @@ use serde::Deserialize;
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::standby_schedule::STANDBY_INTERVAL;
 use crate::{Engine, EngineConfig, EngineMetrics, StorageConfig};
 
 /// A subdirectory, so that a log server whose environment names the same directory keeps its files.
@@ -75,6 +76,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
         log_servers: options.node.log_servers.clone(),
         seed: xxh3_64(options.node.name.as_bytes()),
         history_bytes_max: limit_bytes(options.history_bytes_max),
+        standby_interval: STANDBY_INTERVAL,
         pending_bytes_max: limit_bytes(options.pending_bytes_max),
         limits: Limits::default(),
         memory_pool,

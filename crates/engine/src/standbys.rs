@@ -6,9 +6,9 @@
 //! Otherwise the view ends on the link, and the gateway fetches it.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use livejoin_cluster::LinkId;
-use livejoin_data::PartitionId;
 use livejoin_dataflow::ViewId;
 use livejoin_progress::Version;
 use livejoin_protocol::view::{self, EndCause, Promotion, ViewEvent};
@@ -19,17 +19,25 @@ use crate::gateways::{Gateways, Subscriber};
 use crate::recent_events::RecentEvent;
 use crate::releases::Releases;
 use crate::replica::EngineReplica;
-use crate::views::end_subscription;
+use crate::views::{SubscriberState, end_subscription};
 
 /// The unanswered promotions, by their version.
 #[derive(Default)]
 pub(crate) struct Promotions(BTreeMap<Version, Vec<(LinkId, Promotion)>>);
 
 impl EngineReplica {
+    /// Standbys do not trail the log while the history is too short for that.
+    pub fn advance_standbys(&mut self, committed: Version, history_bytes_max: usize, now: Instant) {
+        let Self { dataflow, standby_schedule: schedule, .. } = self;
+        schedule.record_version(committed, now);
+        let is_history_short = dataflow.get_history_bytes() >= history_bytes_max / 2
+            && dataflow.get_oldest_history_version().is_none_or(|version| version > schedule.get_overdue_version());
+        dataflow.set_standby_version(if is_history_short { committed } else { schedule.get_target_version() });
+    }
+
     /// Answers the fetch of a standby, whose view `id` is at `version`.
     pub fn open_standby(&mut self, gateways: &mut Gateways, subscriber: Subscriber, id: ViewId, version: Version) {
         gateways.demote_view(subscriber);
-        self.views.update_standby_flag(id);
         let event = ViewEvent::StandbyOpened { view: subscriber.view, lane: self.dataflow.get_view_lane(id), version };
         gateways.get_or_insert_link(subscriber.link).add_event(event);
     }
@@ -37,8 +45,7 @@ impl EngineReplica {
     pub fn demote_views(&mut self, gateways: &mut Gateways, link: LinkId, views: Vec<view::ViewId>) {
         for &view in &views {
             if let Some(id) = gateways.demote_view(Subscriber { link, view }) {
-                self.views.set_receives_deltas(id, Subscriber { link, view }, false);
-                self.views.update_standby_flag(id);
+                self.set_subscriber_state(id, Subscriber { link, view }, SubscriberState::Standby);
             }
         }
         let views = FxHashSet::from_iter(views);
@@ -48,32 +55,10 @@ impl EngineReplica {
         }
     }
 
-    /// Drops the standbys of the partitions that have a plan below `overdue_version`.
-    pub fn drop_lagging_standbys(
-        &mut self,
-        reader: &LogReader,
-        gateways: &mut Gateways,
-        releases: &mut Releases,
-        overdue_version: Version,
-    ) {
-        let plans = self.list_pending_plans(reader).filter(|pending| pending.complete_version < overdue_version);
-        let partitions = FxHashSet::from_iter(plans.map(|pending| pending.plan.partition));
-        if !partitions.is_empty() {
-            self.drop_standbys(gateways, releases, usize::MAX, |partition| partitions.contains(&partition));
-        }
-    }
-
     /// Drops up to `count_max` standbys. One whose view the engine also serves costs nothing, and stays.
-    pub fn drop_standbys(
-        &mut self,
-        gateways: &mut Gateways,
-        releases: &mut Releases,
-        count_max: usize,
-        is_selected: impl Fn(PartitionId) -> bool,
-    ) {
-        let standbys = gateways.iter_standbys();
-        let selected = standbys.filter(|(id, _)| self.views.find_standby_partition(*id).is_some_and(&is_selected));
-        for (id, subscriber) in Vec::from_iter(selected.take(count_max)) {
+    pub fn drop_standbys(&mut self, gateways: &mut Gateways, releases: &mut Releases, count_max: usize) {
+        let standbys = gateways.iter_standbys().filter(|(id, _)| self.views.is_view_standby(*id));
+        for (id, subscriber) in Vec::from_iter(standbys.take(count_max)) {
             releases.release_subscriber(id, subscriber);
             end_subscription(gateways, subscriber, EndCause::Overloaded);
             self.metrics.dropped_standbys.inc();
@@ -89,8 +74,13 @@ impl EngineReplica {
     ) {
         for promotion in promotions {
             // The view is absent if the promotion has crossed its `Ended`.
-            if let Some(link_view) = gateways.get_view(Subscriber { link, view: promotion.view }) {
+            let subscriber = Subscriber { link, view: promotion.view };
+            if let Some(link_view) = gateways.get_view(subscriber) {
                 link_view.is_standby = false;
+                if let Some(id) = link_view.view {
+                    self.set_subscriber_state(id, subscriber, SubscriberState::Waiting);
+                    self.dataflow.add_promotion(id, promotion.version);
+                }
                 reader.await_version(promotion.version);
                 self.promotions.0.entry(promotion.version).or_default().push((link, promotion));
             }
@@ -135,7 +125,7 @@ impl EngineReplica {
             return true;
         };
         self.metrics.promotions.inc();
-        self.views.set_receives_deltas(id, subscriber, true);
+        self.set_subscriber_state(id, subscriber, SubscriberState::ReceivingDeltas);
         for event in events {
             match event {
                 ViewEvent::Delta { .. } => gateways.add_change(subscriber, event),

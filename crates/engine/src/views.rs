@@ -14,15 +14,23 @@ use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
 use crate::recent_events::{EventChain, RecentEvent, RecentEvents};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SubscriberState {
+    /// Its first fetch or its promotion is unanswered.
+    Waiting,
+    ReceivingDeltas,
+    Standby,
+    Closed,
+}
+
 struct View {
     fingerprint: u64,
     /// The partition whose streams it reads, if any.
     partition: Option<PartitionId>,
     is_hydrated: bool,
-    /// Set from a standby's opening or demotion without another receiver, until a subscriber receives deltas.
+    /// Whether all subscribers that are not closed are standbys. It keeps its value while all are closed.
     is_standby: bool,
-    /// Each with whether it receives deltas, which it does from its first answer until it is closed.
-    subscribers: SmallVec<[(Subscriber, bool); 1]>,
+    subscribers: SmallVec<[(Subscriber, SubscriberState); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
     past_checksum: Option<(Version, u64)>,
     event_chain: EventChain,
@@ -132,6 +140,7 @@ impl Views {
         !self.views.is_empty()
     }
 
+    /// `set_subscriber_state` must follow.
     pub fn add_subscriber(&mut self, id: ViewId, plan: PlanId, subscriber: Subscriber) {
         if self.views.len() <= id.0 as usize {
             self.views.resize_with(id.0 as usize + 1, || None);
@@ -151,7 +160,10 @@ impl Views {
             event_chain: EventChain::default(),
             partial_change: None,
         };
-        self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
+        self.views[id.0 as usize]
+            .get_or_insert_with(create_view)
+            .subscribers
+            .push((subscriber, SubscriberState::Closed));
     }
 
     pub fn record_hydration(&mut self, id: ViewId, version: Version) {
@@ -174,30 +186,27 @@ impl Views {
     }
 
     pub fn is_receiving_deltas(&self, id: ViewId, subscriber: Subscriber) -> bool {
-        self.views[id.0 as usize].as_ref().is_some_and(|view| view.subscribers.contains(&(subscriber, true)))
+        self.views[id.0 as usize]
+            .as_ref()
+            .is_some_and(|view| view.subscribers.contains(&(subscriber, SubscriberState::ReceivingDeltas)))
     }
 
-    pub fn set_receives_deltas(&mut self, id: ViewId, subscriber: Subscriber, receives_deltas: bool) {
-        let subscribers = self.views[id.0 as usize].iter_mut().flat_map(|view| &mut view.subscribers);
-        subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|entry| entry.1 = receives_deltas);
-        if receives_deltas {
-            self.update_standby_flag(id);
+    /// Returns whether the view is a standby, if that has changed.
+    pub fn set_subscriber_state(&mut self, id: ViewId, subscriber: Subscriber, state: SubscriberState) -> Option<bool> {
+        let view = self.views[id.0 as usize].as_mut()?;
+        view.subscribers.iter_mut().filter(|(candidate, _)| *candidate == subscriber).for_each(|entry| entry.1 = state);
+        let open_states = view.subscribers.iter().map(|entry| entry.1).filter(|it| *it != SubscriberState::Closed);
+        let is_standby = open_states.map(|state| state == SubscriberState::Standby).min()?;
+        if std::mem::replace(&mut view.is_standby, is_standby) == is_standby {
+            return None;
         }
+        let query = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+        query.view_count = if is_standby { query.view_count - 1 } else { query.view_count + 1 };
+        Some(is_standby)
     }
 
-    /// Returns `None` unless the view is only a standby. A view that reads no stream has partition 0, like its plan.
-    pub fn find_standby_partition(&self, id: ViewId) -> Option<PartitionId> {
-        let view = self.views[id.0 as usize].as_ref().filter(|view| view.is_standby)?;
-        Some(view.partition.unwrap_or(PartitionId(0)))
-    }
-
-    pub fn update_standby_flag(&mut self, id: ViewId) {
-        let Some(view) = &mut self.views[id.0 as usize] else { return };
-        let is_standby = !view.subscribers.iter().any(|(_, receives_deltas)| *receives_deltas);
-        if std::mem::replace(&mut view.is_standby, is_standby) != is_standby {
-            let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
-            state.view_count = if is_standby { state.view_count - 1 } else { state.view_count + 1 };
-        }
+    pub fn is_view_standby(&self, id: ViewId) -> bool {
+        self.views[id.0 as usize].as_ref().is_some_and(|view| view.is_standby)
     }
 
     /// Returns whether that was the view's last subscriber, so that the caller drops the view from the dataflow.
@@ -245,7 +254,8 @@ impl Views {
         };
         state.delta_count += 1;
         let mut sent_bytes = 0;
-        for &(subscriber, _) in view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas) {
+        for &(subscriber, _) in view.subscribers.iter().filter(|(_, state)| *state == SubscriberState::ReceivingDeltas)
+        {
             sent_bytes += change.body.get_size_bytes();
             let (view, change) = (subscriber.view, change.clone());
             gateways.add_change(
@@ -277,8 +287,10 @@ impl Views {
     }
 
     fn send_event(&mut self, gateways: &mut Gateways, id: ViewId, create_event: impl Fn(Subscriber) -> ViewEvent) {
-        for (subscriber, receives_deltas) in &get_view(&mut self.views, id).subscribers {
-            if let Some(link) = gateways.links.get_mut(&subscriber.link).filter(|_| *receives_deltas) {
+        for (subscriber, state) in &get_view(&mut self.views, id).subscribers {
+            if let Some(link) =
+                gateways.links.get_mut(&subscriber.link).filter(|_| *state == SubscriberState::ReceivingDeltas)
+            {
                 link.add_event(create_event(*subscriber));
             }
         }

@@ -210,6 +210,7 @@ impl Cluster {
                     log_servers,
                     seed,
                     history_bytes_max,
+                    standby_interval: config.standby_interval,
                     pending_bytes_max,
                     limits,
                     memory_pool: Default::default(),

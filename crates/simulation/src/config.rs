@@ -48,6 +48,7 @@ pub struct SimulationConfig {
     /// An engine pauses its inputs while more changes await its disk. If absent, it follows `history_bytes_max`.
     pub unwritten_bytes_max: Option<usize>,
     pub pending_bytes_max: usize,
+    pub standby_interval: Duration,
     /// The memory of the concurrent evaluations of resumes.
     pub resume_bytes_max: Option<usize>,
     /// The probability that an engine starts without a store.
@@ -90,6 +91,7 @@ impl Default for SimulationConfig {
             unwritten_bytes_max: None,
             resume_bytes_max: None,
             pending_bytes_max: 256 << 20,
+            standby_interval: livejoin_engine::STANDBY_INTERVAL,
             in_memory_probability: 0.25,
             shared_work_max: Limits::default().shared_work_max,
             skip_gain_min: Limits::default().skip_gain_min,
@@ -140,6 +142,7 @@ impl SimulationConfig {
             shared_work_max,
             skip_gain_min: if shared_work_max == 16 { 0 } else { default.skip_gain_min },
             partition_views_max: if shared_work_max == 64 { 1 } else { default.partition_views_max },
+            standby_interval: if shared_work_max == 4 { convert_ms(50) } else { default.standby_interval },
             slice_rows_max: None,
             gateway: GatewayConfig {
                 min_update_interval_ms: choose_value(random, &[0, 4, 100]),

@@ -51,6 +51,8 @@ pub(crate) struct Resources {
     pub clock_watchers: ClockWatchers,
     /// The records at or below this version have waited so long that clients notice it.
     pub overdue_version: Version,
+    /// An instance that has only standbys applies no record above this version.
+    pub standby_version: Version,
     pub shared_residency: Rc<SharedResidency>,
     /// Lent to the running circuits, so that an idle one holds no queue memory.
     spare_queues: Vec<Vec<Queue>>,
@@ -66,6 +68,7 @@ impl Resources {
             hasher,
             clock_watchers: ClockWatchers::default(),
             overdue_version: Version::INITIAL,
+            standby_version: Version::INITIAL,
             shared_residency: Rc::default(),
             spare_queues,
             created_bindings,

@@ -2,6 +2,7 @@
 
 mod costs;
 mod evaluations;
+mod standbys;
 mod steps;
 mod stored_inputs;
 mod ticks;
@@ -238,7 +239,7 @@ impl Dataflow {
     fn stage_changes<'a>(&mut self, arrangement: usize, record: RecordId, changes: impl Iterator<Item = Change<'a>>) {
         self.inputs.apply_changes(arrangement, record, changes, &mut self.resources, |instance| {
             if self.instances[instance as usize].add_record(record) {
-                self.scheduler.set_ready(instance);
+                self.scheduler.add_record(instance, record.version);
             }
         });
     }
@@ -246,12 +247,23 @@ impl Dataflow {
     /// Returns the view of `plan` with the encoded `parameters`, and creates it for `tenant` if necessary. A new view is
     /// hydrated by a later step, once the frontiers of its inputs have passed all their load versions.
     pub fn create_view(&mut self, plan: PlanId, parameters: &[u8], tenant: &Tenant) -> Result<ViewId, DataflowError> {
+        self.find_or_create_view(plan, parameters, tenant, false)
+    }
+
+    /// `is_standby` applies only to a new view.
+    pub fn find_or_create_view(
+        &mut self,
+        plan: PlanId,
+        parameters: &[u8],
+        tenant: &Tenant,
+        is_standby: bool,
+    ) -> Result<ViewId, DataflowError> {
         let mut instances = self.lanes.get_instances(plan).iter().map(|&slot| &self.instances[slot as usize]);
         if let Some(view) = instances.find_map(|instance| instance.find_view(parameters)) {
             return Ok(view);
         }
         let view = ViewId(self.views.vacant_key() as u32);
-        let location = self.place_view(view, plan, parameters, tenant)?;
+        let location = self.place_view(view, plan, parameters, tenant, is_standby)?;
         self.views.insert(location);
         Ok(view)
     }
@@ -264,6 +276,7 @@ impl Dataflow {
             _ => {
                 self.views.remove(view.0 as usize);
                 self.instances[instance].remove_views([binding], &mut self.resources);
+                self.update_class(instance as Slot);
                 if self.instances[instance].circuit.has_garbage() {
                     self.scheduler.set_ready(instance as Slot);
                 }
@@ -288,10 +301,12 @@ impl Dataflow {
     }
 
     /// Returns the version at which the result of `view` is exact. Returns `None` until it is hydrated, and between the
-    /// steps that share a large update of its plan's results. A query that reads no table is exact at every version,
+    /// steps that share a large update of its plan's results, and while a former standby catches up. A query that reads no table is exact at every version,
     /// and reports [`Version::INITIAL`].
     pub fn get_view_version(&self, view: ViewId, frontiers: &impl Frontiers<InputId>) -> Option<Version> {
-        let (instance, _) = self.find_result(view).filter(|(instance, _)| !instance.is_updating_results())?;
+        let (instance, _) = self
+            .find_result(view)
+            .filter(|(instance, _)| !instance.is_updating_results() && !instance.is_catching_up())?;
         Some(instance.get_complete_version(frontiers).unwrap_or(Version::INITIAL))
     }
 
@@ -331,8 +346,8 @@ impl Dataflow {
         self.find_result(view).expect("the view is hydrated").1.build_empty_delta()
     }
 
-    /// Returns the instances with unfinished work, possibly with repetitions. Every other instance is complete through
-    /// the lowest frontier of its inputs.
+    /// Returns the served instances with unfinished work, possibly with repetitions. Every other served instance is complete
+    /// through the lowest frontier of its inputs.
     pub fn list_pending_plans(&self, frontiers: &impl Frontiers<InputId>) -> impl Iterator<Item = PendingPlan> {
         let instances = self.scheduler.iter_active().map(|instance| &self.instances[instance as usize]);
         instances.filter(|instance| instance.is_pending()).filter_map(move |instance| {
@@ -403,24 +418,26 @@ impl Dataflow {
         plan: PlanId,
         parameters: &[u8],
         tenant: &Tenant,
+        is_standby: bool,
     ) -> Result<ViewLocation, DataflowError> {
         let PlanId { fingerprint, .. } = plan;
         let program = self.programs.get(&fingerprint).ok_or(DataflowError::UnknownQuery { fingerprint })?;
         let program = program.select_shape(parameters)?;
-        let instance = match self.lanes.choose_lane(plan, &program, tenant, &self.instances) {
+        let instance = match self.lanes.choose_lane(plan, &program, tenant, is_standby, &self.instances) {
             LaneChoice::Existing(instance) => instance as usize,
             LaneChoice::New { lane, owner } => {
                 let instance = self.create_instance(plan, program, lane)?;
                 self.instances[instance].usage.owner = owner;
+                self.instances[instance].usage.is_for_standbys = is_standby;
                 self.scheduler.set_yielded(instance as Slot, tenant.clone());
                 instance
             }
         };
         self.scheduler.set_ready(instance as Slot);
-        Ok(ViewLocation {
-            instance,
-            binding: self.instances[instance].add_view(view, parameters, tenant, &mut self.resources),
-        })
+        let binding = self.instances[instance].add_view(view, parameters, tenant, &mut self.resources);
+        self.instances[instance].views.set_standby(binding, is_standby);
+        self.update_class(instance as Slot);
+        Ok(ViewLocation { instance, binding })
     }
 
     fn create_instance(&mut self, plan: PlanId, program: Rc<Program>, lane: Lane) -> Result<usize, DataflowError> {
@@ -452,7 +469,7 @@ impl Dataflow {
             let mut instance = self.instances.remove(slot);
             let is_evaluation = !self.lanes.remove_instance(instance.plan, slot as Slot);
             self.paused_instance.take_if(|paused_instance| *paused_instance as usize == slot);
-            self.scheduler.set_idle(slot as Slot);
+            self.scheduler.remove_instance(slot as Slot);
             instance.circuit.remove_watchers(&mut self.resources);
             for input in &instance.circuit.inputs {
                 self.resources.arrangements[input.arrangement].readers.retain(|reader| *reader as usize != slot);

@@ -10,6 +10,7 @@ use crate::collections::{BATCH_LENGTH, Slot};
 use crate::instance::{Outcome, Runner, Sink, TenantView};
 use crate::interleave::{InstanceGroup, start_records};
 use crate::lanes::find_expensive_tenant;
+use crate::scheduler::Class;
 use crate::{Tenant, ViewEvent, ViewId};
 
 /// The fuel that an instance may use before the next one runs.
@@ -18,8 +19,11 @@ const QUANTUM: usize = 2048;
 /// Freeing a row is this many times cheaper than processing one.
 const FREED_ROWS_PER_FUEL: usize = 8;
 
+/// Standbys get one part in this many of a step, which is the time that they add to a delivery.
+const STANDBY_FUEL_DIVISOR: usize = 8;
+
 impl Dataflow {
-    /// Runs the woken instances in round-robin order, and then the tenants with long work in turns, for about `fuel`
+    /// Runs the woken instances in round-robin order, and then the standbys and the tenants with long work, for about `fuel`
     /// rows. Returns whether work is left that needs no frontier to advance.
     pub fn step(
         &mut self,
@@ -34,7 +38,9 @@ impl Dataflow {
         self.scheduler.poll_blocked(frontiers);
         // One turn is reserved, so that woken instances cannot starve the others.
         let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
-        let mut has_paused_work = self.run_woken_instances(frontiers, &mut fuel, sink);
+        let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR);
+        let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, sink);
+        has_paused_work |= self.run_woken_instances(Class::Standby, frontiers, &mut fuel.min(standby_fuel_max), sink);
         fuel = fuel.max(reserved_fuel);
         while fuel > 0
             && let Some((turn, instance)) = self.scheduler.start_turn()
@@ -49,7 +55,8 @@ impl Dataflow {
             self.scheduler.set_ready(instance);
         }
         self.inputs.update_indexes(&mut self.resources, fuel);
-        self.scheduler.has_ready()
+        self.scheduler.has_ready(Class::Served)
+            || self.scheduler.has_ready(Class::Standby)
             || self.scheduler.has_yielded()
             || self.inputs.has_background_work()
             || !self.discarded_circuits.is_empty()
@@ -60,10 +67,13 @@ impl Dataflow {
         self.resources.overdue_version = version;
     }
 
-    /// Returns how many instances with an overdue record wait only for a step, up to `count_max`.
+    /// Returns how many served instances with an overdue record wait only for a step, up to `count_max`.
     pub fn count_overdue_instances(&self, count_max: usize) -> usize {
-        let slots = self.scheduler.iter_yielded().chain(self.scheduler.iter_ready());
-        slots.filter(|&slot| self.instances[slot as usize].has_overdue_record(&self.resources)).take(count_max).count()
+        let slots = self.scheduler.iter_yielded().chain(self.scheduler.iter_ready(Class::Served));
+        slots
+            .filter(|&slot| self.instances[slot as usize].has_record_through(self.resources.overdue_version))
+            .take(count_max)
+            .count()
     }
 
     /// Returns the tenants that have used more than their first turns, and still have work.
@@ -85,14 +95,15 @@ impl Dataflow {
     /// Returns whether the paused instance was among them.
     fn run_woken_instances(
         &mut self,
+        class: Class,
         frontiers: &impl Frontiers<InputId>,
         fuel: &mut usize,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> bool {
         let mut has_paused_work = false;
-        while *fuel > 0 && self.scheduler.has_ready() {
-            for _ in 0..self.start_next_group(frontiers, fuel).max(1) {
-                let Some(instance) = (*fuel > 0).then(|| self.scheduler.pop_ready()).flatten() else { break };
+        while *fuel > 0 && self.scheduler.has_ready(class) {
+            for _ in 0..self.start_next_group(class, frontiers, fuel).max(1) {
+                let Some(instance) = (*fuel > 0).then(|| self.scheduler.pop_ready(class)).flatten() else { break };
                 if self.paused_instance == Some(instance) {
                     has_paused_work = true;
                 } else {
@@ -104,8 +115,8 @@ impl Dataflow {
     }
 
     /// Starts the records of the next ready instances together. Returns the number of instances that it considered.
-    fn start_next_group(&mut self, frontiers: &impl Frontiers<InputId>, fuel: &mut usize) -> usize {
-        let mut group: InstanceGroup = self.scheduler.iter_ready().take(BATCH_LENGTH).collect();
+    fn start_next_group(&mut self, class: Class, frontiers: &impl Frontiers<InputId>, fuel: &mut usize) -> usize {
+        let mut group: InstanceGroup = self.scheduler.iter_ready(class).take(BATCH_LENGTH).collect();
         let instance_count = group.len();
         group.retain(|instance| self.paused_instance != Some(*instance));
         start_records(group, &mut self.instances, &mut self.resources, frontiers, fuel);
@@ -142,12 +153,17 @@ impl Dataflow {
         let row_count = instance.circuit.program.processed_row_count.get() - previous_row_count;
         let work = (granted_fuel - runner.fuel).max(row_count as usize);
         self.sample_work(slot as usize, last_view, work);
+        self.update_class(slot);
         let instance = &mut self.instances[slot as usize];
         match outcome {
             Outcome::Idle if !instance.views.is_empty() && !is_evaluation => instance.end_busy_period(),
             Outcome::Blocked { input, version } if !instance.views.is_empty() => {
                 instance.end_busy_period();
                 self.scheduler.set_blocked(slot, input, version);
+            }
+            Outcome::Deferred { version } if !instance.views.is_empty() => {
+                instance.end_busy_period();
+                self.scheduler.set_deferred(slot, version);
             }
             Outcome::OutOfFuel => {
                 if self.add_busy_work(slot, work, sink) {
@@ -197,13 +213,20 @@ impl Dataflow {
         let instance = &mut self.instances[slot as usize];
         let is_review_due = instance.usage.busy_work % work_max + work >= work_max;
         instance.add_busy_work(work);
-        if instance.usage.owner.is_some() || instance.evaluation.is_some() || instance.usage.busy_work < quantum {
+        if instance.evaluation.is_some() || instance.usage.busy_work < quantum {
+            return true;
+        }
+        if instance.usage.owner.is_some() {
+            if is_review_due {
+                self.separate_standbys(slot, sink);
+            }
             return true;
         }
         if let Some(tenant) = instance.views.get_sole_tenant() {
             // Reserving the lane loses no work. The views of other tenants then enter a new shared lane.
             if is_review_due && self.lanes.can_reserve_lane(instance.plan) {
                 instance.usage.owner = Some(tenant.clone());
+                instance.usage.is_for_standbys = instance.views.has_only_standbys();
                 instance.circuit.bindings.stop_metering();
             }
             return true;
@@ -216,7 +239,7 @@ impl Dataflow {
             return true;
         };
         let ends_live_views = work.of_live_views >= work_min;
-        if ends_live_views && self.is_congested {
+        if ends_live_views && (self.is_congested || instance.is_trailing()) {
             return true;
         }
         self.move_tenant(slot, &tenant, ends_live_views, sink);
@@ -234,9 +257,9 @@ impl Dataflow {
         let mut views = self.instances[slot as usize].views.list_tenant_views(tenant);
         views.retain(|view| ends_live_views || !view.is_live);
         self.lanes.expel_tenant(plan, tenant.clone());
-        for &TenantView { id, binding, is_live } in &views {
+        for &TenantView { id, is_live, binding, is_standby } in &views {
             let parameters = self.instances[slot as usize].get_parameters(binding).to_vec();
-            match (!is_live).then(|| self.place_view(id, plan, &parameters, tenant)) {
+            match (!is_live).then(|| self.place_view(id, plan, &parameters, tenant, is_standby)) {
                 Some(Ok(location)) => self.views[id.0 as usize] = location,
                 None | Some(Err(_)) => {
                     self.views.remove(id.0 as usize);
@@ -245,5 +268,6 @@ impl Dataflow {
             }
         }
         self.instances[slot as usize].remove_views(views.iter().map(|view| view.binding), &mut self.resources);
+        self.update_class(slot);
     }
 }

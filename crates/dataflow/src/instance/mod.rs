@@ -9,6 +9,7 @@ mod past_result;
 mod progress;
 mod results;
 mod skip;
+mod standby;
 mod usage;
 mod views;
 
@@ -21,6 +22,7 @@ use self::commit_steps::{report_emptied_views, select_next_commit};
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
 use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts};
+use self::standby::CatchUp;
 use self::usage::Usage;
 use self::views::Views;
 pub(crate) use self::views::{TenantView, TenantWork};
@@ -57,6 +59,10 @@ pub(crate) enum Outcome {
         input: InputId,
         version: Version,
     },
+    /// The instance has only standbys, and its next record at `version` is above `Resources::standby_version`.
+    Deferred {
+        version: Version,
+    },
     /// Nothing can proceed until a read of a stored input is answered.
     AwaitingRows,
     /// Compaction discarded a state or an update that the instance needs.
@@ -72,6 +78,7 @@ pub(crate) struct Instance {
     /// Set in an instance whose only view is a past result. It has no id, and its plan may have another instance.
     pub evaluation: Option<Box<PendingEvaluation>>,
     progress: Progress,
+    catch_up: CatchUp,
     writer: ResultWriter,
     costs: CostModel,
     /// The next binding whose state the running skip discards, until it has discarded all.
@@ -90,6 +97,7 @@ impl Instance {
             views: Views::default(),
             evaluation: None,
             progress: Progress::new(),
+            catch_up: CatchUp::default(),
             writer: ResultWriter::default(),
             costs: CostModel::default(),
             next_restarted_binding: None,
@@ -179,8 +187,8 @@ impl Instance {
         self.evaluation.is_none() && self.progress.is_pending(&self.views)
     }
 
-    pub fn has_overdue_record(&self, resources: &Resources) -> bool {
-        self.is_pending() && self.progress.has_record_through(resources.overdue_version)
+    pub fn has_record_through(&self, version: Version) -> bool {
+        self.is_pending() && self.progress.has_record_through(version)
     }
 
     /// Returns the newest version at which the results are known to be exact. It never decreases. Returns `None` for a
@@ -223,6 +231,8 @@ impl Instance {
 
     /// Processes complete records and hydrates views, and subtracts the work from the runner's fuel.
     pub fn run(&mut self, runner: &mut Runner<'_, '_>, frontiers: &impl Frontiers<InputId>) -> Outcome {
+        self.start_catch_up(frontiers);
+        let standby_version = self.find_standby_version(runner.resources);
         loop {
             if self.circuit.has_garbage() && !self.circuit.free_garbage(runner.resources, &mut runner.fuel) {
                 return Outcome::OutOfFuel;
@@ -234,7 +244,7 @@ impl Instance {
                     Err(outcome) => return outcome,
                 },
             };
-            let is_delaying = |instance: &Self| instance.is_hydration_delaying(frontiers);
+            let is_delaying = |instance: &Self| instance.is_hydration_delaying(frontiers, standby_version);
             if let Err(outcome) = self.continue_task(task, runner, is_delaying) {
                 return outcome;
             }
@@ -306,8 +316,10 @@ impl Instance {
     }
 
     /// Returns whether the running hydration keeps a live view from advancing, or a queued one from starting.
-    fn is_hydration_delaying(&self, frontiers: &impl Frontiers<InputId>) -> bool {
-        let is_behind = |(frontier, _)| self.progress.is_hydration_delaying(frontier);
+    fn is_hydration_delaying(&self, frontiers: &impl Frontiers<InputId>, standby_version: Option<Version>) -> bool {
+        let is_behind = |(frontier, _): (Version, _)| {
+            self.progress.is_hydration_delaying(standby_version.map_or(frontier, |version| version.min(frontier)))
+        };
         self.views.can_start_view()
             || (self.views.has_live_views() && self.find_lowest_frontier(frontiers).is_some_and(is_behind))
     }
@@ -335,6 +347,7 @@ impl Instance {
         let bounds = InputBounds {
             oldest_version: oldest_version.unwrap_or(Version::INITIAL),
             lowest_frontier: self.find_lowest_frontier(frontiers),
+            standby_version: self.find_standby_version(resources),
         };
         let mut task = self.progress.choose_task(&self.views, bounds)?;
         let mut update_count = self.select_updates(task, resources);
@@ -342,7 +355,13 @@ impl Instance {
             && (task.version <= resources.overdue_version
                 || self.costs.may_skip(update_count, &self.circuit.program.output.limits))
             && let Some((frontier, _)) = bounds.lowest_frontier
-            && let Some(later_task) = self.find_later_task(task.version, update_count, frontier, resources)
+            && let Some(later_task) = self.find_later_task(
+                task.version,
+                update_count,
+                frontier,
+                bounds.standby_version.or(self.catch_up.promotion_version),
+                resources,
+            )
         {
             task = later_task;
             update_count = self.select_updates(task, resources);

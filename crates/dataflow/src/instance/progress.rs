@@ -35,6 +35,8 @@ pub(super) struct InputBounds {
     pub oldest_version: Version,
     /// The newest complete version and an input that has no later one. `None` for a plan without inputs.
     pub lowest_frontier: Option<(Version, InputId)>,
+    /// Present if the instance has only standbys: it defers the records above this version.
+    pub standby_version: Option<Version>,
 }
 
 pub(super) struct Progress {
@@ -102,14 +104,18 @@ impl Progress {
     /// Returns the next record or hydration, or why none can start. Requires `has_next_task`.
     #[inline]
     pub fn choose_task(&self, views: &Views, bounds: InputBounds) -> Result<Task, Outcome> {
-        let InputBounds { oldest_version, lowest_frontier } = bounds;
+        let InputBounds { oldest_version, lowest_frontier, standby_version } = bounds;
         let frontier = lowest_frontier.map_or(Version::INITIAL, |(frontier, _)| frontier);
         let record_version = self.next_record.map(|record| record.version);
         let hydration_version = Some(self.limit_to_completed(frontier))
             .filter(|&version| views.needs_hydration() && version >= oldest_version);
+        let is_deferred = |version| standby_version.is_some_and(|standby_version| version > standby_version);
         let task = match (record_version.filter(|&version| version <= frontier), hydration_version) {
             (Some(version), _) if version <= oldest_version => return Err(Outcome::Invalidated),
-            (Some(version), hydration) if self.hydration_surplus >= 0 || hydration.is_none() => {
+            (Some(version), None) if is_deferred(version) => return Err(Outcome::Deferred { version }),
+            (Some(version), hydration)
+                if (self.hydration_surplus >= 0 && !is_deferred(version)) || hydration.is_none() =>
+            {
                 Task { kind: TaskKind::Record, version, gap_start: None }
             }
             (_, Some(version)) => Task { kind: TaskKind::Hydration, version, gap_start: None },

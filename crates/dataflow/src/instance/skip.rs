@@ -87,21 +87,25 @@ fn choose_target_position(positions: RangeInclusive<u64>) -> u64 {
 
 impl Instance {
     /// Returns a task that saves work by replacing the record at `next_version`, which has `next_update_count` updates.
+    /// It ends at `end_version`, if that is present and within reach: no consumer sees the gaps below such a version.
     #[cold]
     pub(super) fn find_later_task(
         &self,
         next_version: Version,
         next_update_count: usize,
         frontier: Version,
+        end_version: Option<Version>,
         resources: &Resources,
     ) -> Option<Task> {
+        let end_version = end_version.filter(|version| (next_version..=frontier).contains(version));
+        let frontier = end_version.unwrap_or(frontier);
         // Gateways decide from the delta of a fork whom it resets, so a fork is never part of a skip.
         let gap_start = self.progress.limit_to_completed(frontier);
         if gap_start.timeline != frontier.timeline {
             return None;
         }
         let position = choose_target_position(next_version.position..=frontier.position);
-        let bound = Version::new(frontier.timeline, position);
+        let bound = end_version.unwrap_or(Version::new(frontier.timeline, position));
         let (mut target, mut update_count, mut replay_work_min) = (next_version, 0, 0);
         let inputs = self.circuit.inputs.iter().zip(&self.circuit.program.inputs);
         for ((input, definition), history) in inputs.zip(self.iter_histories(resources)) {

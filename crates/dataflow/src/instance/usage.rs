@@ -6,6 +6,8 @@ use crate::Tenant;
 pub(crate) struct Usage {
     /// The tenant for which the lane is reserved. `None` in the shared lane.
     pub owner: Option<Tenant>,
+    /// Whether the lane takes the new standbys of `owner`, instead of its other new views.
+    pub is_for_standbys: bool,
     /// The work since the instance last had nothing to do.
     pub busy_work: usize,
     /// The highest `busy_work` during a hydration, whose rows stay in memory even if no operator holds them.

@@ -28,6 +28,7 @@ pub(super) struct View {
     pub result: ViewResult,
     /// The tenant that created the view.
     tenant: Tenant,
+    is_standby: bool,
 }
 
 struct UnfinishedView {
@@ -48,6 +49,7 @@ pub(crate) struct TenantView {
     pub id: ViewId,
     pub binding: Slot,
     pub is_live: bool,
+    pub is_standby: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ pub(crate) struct Views {
     views: Vec<Option<View>>,
     count: usize,
     live_count: usize,
+    standby_count: usize,
     /// May list a binding whose view has ended.
     queued: VecDeque<Slot>,
     /// Exactly the hydrating and suspended views.
@@ -70,6 +73,22 @@ impl Views {
 
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    #[inline]
+    pub fn has_only_standbys(&self) -> bool {
+        self.standby_count == self.count
+    }
+
+    pub fn list_standbys(&self) -> Vec<(ViewId, Slot)> {
+        let views = self.views.iter().zip(0..);
+        views.filter_map(|(view, binding)| Some((view.as_ref().filter(|view| view.is_standby)?.id, binding))).collect()
+    }
+
+    pub fn set_standby(&mut self, binding: Slot, is_standby: bool) {
+        let view = self.get_view_mut(binding).expect("a root binding has a view");
+        let was_standby = std::mem::replace(&mut view.is_standby, is_standby);
+        self.standby_count = self.standby_count + usize::from(is_standby) - usize::from(was_standby);
     }
 
     pub fn has_live_views(&self) -> bool {
@@ -118,7 +137,12 @@ impl Views {
     pub fn list_tenant_views(&self, tenant: &Tenant) -> Vec<TenantView> {
         let views = self.views.iter().zip(0..).filter_map(|(view, binding)| {
             let view = view.as_ref().filter(|view| view.tenant == *tenant)?;
-            Some(TenantView { id: view.id, binding, is_live: view.state == ViewState::Live })
+            Some(TenantView {
+                id: view.id,
+                binding,
+                is_live: view.state == ViewState::Live,
+                is_standby: view.is_standby,
+            })
         });
         views.collect()
     }
@@ -168,7 +192,8 @@ impl Views {
         }
         self.sole_tenant.take_if(|sole_tenant| sole_tenant != tenant);
         let tenant = self.sole_tenant.as_ref().unwrap_or(tenant).clone();
-        *get_or_grow(&mut self.views, binding) = Some(View { id, state: ViewState::Queued, result, tenant });
+        *get_or_grow(&mut self.views, binding) =
+            Some(View { id, state: ViewState::Queued, result, tenant, is_standby: false });
         self.count += 1;
         self.queued.push_back(binding);
     }
@@ -176,6 +201,7 @@ impl Views {
     pub(super) fn remove_view(&mut self, binding: Slot) -> View {
         let view = self.views[binding as usize].take().expect("a root binding has a view");
         self.count -= 1;
+        self.standby_count -= usize::from(view.is_standby);
         self.live_count -= usize::from(view.state == ViewState::Live);
         self.unfinished.retain(|unfinished| unfinished.binding != binding);
         view

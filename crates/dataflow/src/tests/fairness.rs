@@ -74,9 +74,17 @@ impl Tenants {
     }
 
     fn open_view(&mut self, tenant: &str, project: i64, term: i64) -> ViewId {
+        self.create_view(tenant, project, term, false)
+    }
+
+    fn open_standby(&mut self, tenant: &str, project: i64, term: i64) -> ViewId {
+        self.create_view(tenant, project, term, true)
+    }
+
+    fn create_view(&mut self, tenant: &str, project: i64, term: i64, is_standby: bool) -> ViewId {
         let get_argument = |name: &str| if name == "project" { project } else { term };
         let parameters = encode_row(self.query.parameters.iter().map(|it| get_argument(&it.name).into()));
-        let view = self.dataflow.create_view(self.get_plan(), &parameters, &tenant.into()).unwrap();
+        let view = self.dataflow.find_or_create_view(self.get_plan(), &parameters, &tenant.into(), is_standby).unwrap();
         self.event_versions.remove(&view);
         view
     }
@@ -179,6 +187,42 @@ fn move_the_live_views_whose_updates_keep_a_shared_lane_busy() {
     tenants.put_issues(SMALL_PROJECT, 1_300_000..1_300_001);
     tenants.check_delay(view);
     assert_eq!(tenants.invalidated_views.len(), searches.len());
+}
+
+#[test]
+fn update_served_views_before_the_standbys_of_their_tenant() {
+    const BUSY_PROJECT: i64 = 3;
+    let mut tenants = Tenants::new(SEARCH);
+    let view = tenants.open_view("large", SMALL_PROJECT, -300_000);
+    let open_standbys = |tenants: &mut Tenants| {
+        let views = Vec::from_iter((0..100).map(|term| tenants.open_standby("large", BUSY_PROJECT, term)));
+        tenants.run_until(|_| false);
+        views
+    };
+    let commit_and_check_delay = |tenants: &mut Tenants, first_id: i64| {
+        (first_id..first_id + 500).for_each(|id| tenants.put_issues(BUSY_PROJECT, id..id + 1));
+        let id = first_id * 1_000_000 + 300_000;
+        tenants.put_issues(SMALL_PROJECT, id..id + 1);
+        tenants.dataflow.set_standby_version(tenants.version);
+        tenants.check_delay(view);
+    };
+    let standbys = open_standbys(&mut tenants);
+    commit_and_check_delay(&mut tenants, 100_000);
+    assert_eq!(tenants.invalidated_views, standbys);
+
+    let standbys = open_standbys(&mut tenants);
+    commit_and_check_delay(&mut tenants, 101_000);
+    let frontier = Frontier::after(tenants.version);
+    let get_standby_version = |tenants: &Tenants| tenants.dataflow.get_view_version(standbys[0], &|_| frontier);
+    assert!(get_standby_version(&tenants) < Some(tenants.version));
+    assert_eq!(tenants.dataflow.list_pending_plans(&|_| frontier).count(), 0);
+
+    tenants.dataflow.set_view_standby(standbys[0], false);
+    assert_eq!(get_standby_version(&tenants), None);
+    assert_eq!(tenants.dataflow.list_pending_plans(&|_| frontier).count(), 1);
+    tenants.run_until(|_| false);
+    assert_eq!(get_standby_version(&tenants), Some(tenants.version));
+    assert_eq!(tenants.invalidated_views.len(), standbys.len());
 }
 
 #[test]

@@ -7,6 +7,7 @@ use livejoin_protocol::view::{Fetch, FetchKind, ResultChange, ViewEvent};
 use super::FetchContext;
 use super::state::PendingFetch;
 use crate::encoding::PartialChange;
+use crate::views::SubscriberState;
 
 pub(super) struct Answer {
     pub view: ViewId,
@@ -77,7 +78,7 @@ pub(super) fn send_answer(context: &mut FetchContext<'_>, fetch: &PendingFetch, 
     {
         return gateways.add_detached_result(fetch.subscriber.link, &fetch.request, version, change);
     }
-    replica.views.set_receives_deltas(view, fetch.subscriber, true);
+    replica.set_subscriber_state(view, fetch.subscriber, SubscriberState::ReceivingDeltas);
     let lane = replica.dataflow.get_view_lane(view);
     let Fetch { view, request_id, .. } = fetch.request;
     gateways.add_change(fetch.subscriber, ViewEvent::Fetched { view, request_id, lane, version, kind, change });

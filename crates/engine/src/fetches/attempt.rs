@@ -13,7 +13,7 @@ use super::state::{Blocker, FetchId};
 use super::table::FetchTable;
 use crate::memory::{MEMORY_WAIT_TIMEOUT, create_memory_failure};
 use crate::past_results::PastRequest;
-use crate::views::end_subscription;
+use crate::views::{SubscriberState, end_subscription};
 
 /// The resource for which a fetch has just had its turn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -149,7 +149,12 @@ impl<'a, 'context> Attempt<'a, 'context> {
         if let Some(input) = inputs.into_iter().find(|input| is_behind(*input)) {
             return Err(MissingView::BelowVersion(Blocker::InputFrontier(input), minimum_version));
         }
-        let view = match replica.dataflow.create_view(plan, &fetch.request.parameters, &fetch.tenant) {
+        let view = match replica.dataflow.find_or_create_view(
+            plan,
+            &fetch.request.parameters,
+            &fetch.tenant,
+            fetch.request.is_standby,
+        ) {
             Err(DataflowError::StaleInput { input }) => {
                 replica.inputs.expedite_reload(input);
                 return Err(MissingView::Blocked(Blocker::InputLoad(input)));
@@ -162,6 +167,8 @@ impl<'a, 'context> Attempt<'a, 'context> {
             result => result.expect("the query exists and its inputs are loaded"),
         };
         replica.views.add_subscriber(view, plan, fetch.subscriber);
+        let state = if fetch.request.is_standby { SubscriberState::Standby } else { SubscriberState::Waiting };
+        replica.set_subscriber_state(view, fetch.subscriber, state);
         gateways.get_view(fetch.subscriber).expect("the fetch is not cancelled").view = Some(view);
         Ok(view)
     }

@@ -7,6 +7,10 @@
 //! A view without a usable standby fetches again on another engine only if it has no result yet, or if its engine has
 //! stalled or cannot serve it. A lag is no reason: the other engine would read the rows from disk, which can take longer.
 //!
+//! A move gives its target work: a fetch, or the records that a standby has deferred. So views move only as fast as the
+//! target finishes that work, and the others stay where they are, in case their engine recovers. Only the promotions away from
+//! an engine that does not work are immediate.
+//!
 //! A link can lag because of the bytes that its views need, and the lag then moves with them. So a view that has left one
 //! such link stays on the next while a transfer is in progress: every move would start that transfer again.
 //!
@@ -14,7 +18,7 @@
 //! large event would take long there. The bottleneck may also be the gateway's own network, and a move then only repeats
 //! the transfer. So no view leaves a working engine for a link that was recently slow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
@@ -29,6 +33,9 @@ use super::{Engines, LinkKey, ViewKey};
 /// large cluster, many gateways share the queue of a restarted engine; in a small one, each has many views to open.
 const WINDOW_TOTAL: usize = 384;
 const WINDOW_MIN: usize = 16;
+
+/// A view moves to a link only while that has fewer unfinished requests, or none if its engine is busy.
+const UNFINISHED_REQUEST_COUNT_MAX: usize = 128;
 
 /// The time between two attempts to open a standby that an engine has ended or cannot serve.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +57,8 @@ pub(super) struct Moves {
     next_tick_views: BTreeSet<ViewKey>,
     next_retry_views: BTreeSet<ViewKey>,
     next_retry_at: Option<Instant>,
+    /// The views that wait for the capacity of each target.
+    waiting_views: BTreeMap<LinkKey, BTreeSet<ViewKey>>,
 }
 
 impl Moves {
@@ -87,13 +96,10 @@ impl Moves {
         while let Some(key) = self.due_views.pop_first() {
             self.review_view(environment, engines, key);
         }
-        // The next change of the routes requests a route again for a view that gets none here.
-        while let Some(key) = engines.views.pop_unrouted_view() {
-            if let Some(address) = engines.links.selector.get_route(engines.views[key].get_spec()).cloned() {
-                let link = engines.links.get_or_open_link(environment, &address);
-                engines.views.open_view(&mut engines.links, key, link);
-            }
+        while let Some(key) = self.pop_admitted_view(engines) {
+            self.review_view(environment, engines, key);
         }
+        open_unrouted_views(environment, engines);
         let window = (WINDOW_TOTAL / engines.links.selector.get_members().len().max(1)).max(WINDOW_MIN);
         engines.views.send_standby_fetches(environment, &mut engines.links, engines.log.context_version, window);
     }
@@ -103,6 +109,13 @@ impl Moves {
             self.unreviewed_views = engines.views.list_keys().into_iter();
             self.slice_length = self.unreviewed_views.len().div_ceil(PASS_POLL_COUNT);
         }
+    }
+
+    /// Returns a waiting view whose target has capacity, or has been closed.
+    fn pop_admitted_view(&mut self, engines: &Engines) -> Option<ViewKey> {
+        self.waiting_views.retain(|_, keys| !keys.is_empty());
+        let is_admitted = |link: LinkKey| !engines.links.has_key(link) || has_capacity(engines, link);
+        self.waiting_views.iter_mut().find(|(link, _)| is_admitted(**link))?.1.pop_first()
     }
 
     fn review_view(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey) {
@@ -137,6 +150,14 @@ impl Moves {
                 && selector.get_availability(route, spec) == Availability::Current);
         let target = engines.links.get_or_open_link(environment, route);
         let view = &engines.views[key];
+        let is_source_working = !has_source_failed && engines.links.get_engine_health(source) < Health::Lagging;
+        let has_standby = find_standby_link(engines, key).is_some();
+        let needs_capacity =
+            view.get_head().is_some() && if has_standby { is_source_working } else { has_source_failed };
+        if needs_capacity && !has_capacity(engines, target) {
+            self.waiting_views.entry(target).or_default().insert(key);
+            return;
+        }
         let has_moved = if has_source_failed {
             leave_failed_engine(engines, key, now);
             true
@@ -167,6 +188,7 @@ impl Moves {
             let is_congested = engines.links[source].progress.is_transferring(now)
                 && engines.links.get_engine_health(source) != Health::Healthy;
             record_move(engines, key, is_congested);
+            open_unrouted_views(environment, engines);
         }
         self.request_review(key);
     }
@@ -203,6 +225,21 @@ impl Moves {
                 views.request_standby(links, key, target);
             }
             None => self.request_retry(key),
+        }
+    }
+}
+
+fn has_capacity(Engines { links, .. }: &Engines, link: LinkKey) -> bool {
+    let count_max = if links.selector.is_busy(links[link].get_address()) { 1 } else { UNFINISHED_REQUEST_COUNT_MAX };
+    links[link].count_unfinished_requests() < count_max
+}
+
+/// The next change of the routes requests a route again for a view that gets none here.
+fn open_unrouted_views(environment: &mut dyn Environment, engines: &mut Engines) {
+    while let Some(key) = engines.views.pop_unrouted_view() {
+        if let Some(address) = engines.links.selector.get_route(engines.views[key].get_spec()).cloned() {
+            let link = engines.links.get_or_open_link(environment, &address);
+            engines.views.open_view(&mut engines.links, key, link);
         }
     }
 }

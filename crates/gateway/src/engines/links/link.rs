@@ -85,6 +85,11 @@ impl EngineLink {
         self.has_context() && !self.refuses_standbys
     }
 
+    /// Returns the number of its fetches, promotions and large transfers that are unfinished.
+    pub fn count_unfinished_requests(&self) -> usize {
+        self.fetches.get_queued_count() + self.fetches.get_sent_count() + self.views.get_withheld_count()
+    }
+
     pub(super) fn get_last_use_time(&self) -> Instant {
         self.used_at
     }

@@ -134,6 +134,10 @@ impl LinkSet {
         self.keys_by_id.get(&id).copied()
     }
 
+    pub(super) fn has_key(&self, key: LinkKey) -> bool {
+        self.links.contains_key(key)
+    }
+
     pub(super) fn list_keys(&self) -> Vec<LinkKey> {
         self.links.keys().collect()
     }

@@ -84,6 +84,10 @@ impl OpenViews {
         !self.withheld_views.is_empty()
     }
 
+    pub(super) fn get_withheld_count(&self) -> usize {
+        self.withheld_views.len()
+    }
+
     pub fn iter_withheld_keys(&self) -> impl Iterator<Item = ViewKey> {
         self.withheld_views.keys().map(|id| self.keys[id])
     }

@@ -91,6 +91,10 @@ impl EngineSelector {
         self.get_members().iter().any(|member| member.state == MemberState::Draining && member.address == *address)
     }
 
+    pub fn is_busy(&self, address: &Address) -> bool {
+        self.reports.get(address).is_some_and(|report| report.is_busy)
+    }
+
     pub fn has_down_engine(&self) -> bool {
         self.failures.values().any(|&(health, _)| health == Health::Down)
     }
@@ -244,7 +248,7 @@ impl EngineSelector {
         let replicas = replicas.iter().map(|replica| &replica.address);
         // Engines that are all overloaded lag in turns, and each move would add to their work.
         let get_rank = |&(index, address): &(usize, &Address)| {
-            let is_busy = index > 0 && self.reports.get(address).is_some_and(|report| report.is_busy);
+            let is_busy = index > 0 && self.is_busy(address);
             self.get_health(address).max(if is_busy { Health::Lagging } else { Health::Healthy })
         };
         let preferred = replicas.clone().enumerate().min_by_key(get_rank).map(|(_, address)| address);

@@ -1,5 +1,7 @@
 //! Which engine serves a partition, and when engines load the partitions that they gain.
 
+mod standbys;
+
 use std::time::Duration;
 
 use livejoin_cluster::{Member, MemberState, Role};
@@ -136,7 +138,10 @@ fn send_a_delta_once_to_each_gateway_whatever_the_number_of_tabs() {
         let end = count_deltas(&simulation);
         [end[0] - start[0], end[1] - start[1]]
     });
-    assert_eq!([few, many], [[40, 60]; 2], "both replicas compute a delta, and only one sends it");
+    for [computed_count, sent_count] in [few, many] {
+        assert!((20..=40).contains(&computed_count), "{computed_count}: only the two replicas compute a delta");
+        assert_eq!(sent_count, 60, "only one replica sends a delta");
+    }
 }
 
 #[test]
