@@ -28,7 +28,7 @@ use crate::event_reader::EventReader;
 use crate::metrics::SourceMetrics;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
-use crate::tables::{CatalogCheck, RowConverters, Tables};
+use crate::tables::{CatalogCheck, PackedChange, RowConverters, Tables};
 
 /// The slot cannot pass the anchor, so a marker is requested once this much WAL of other tables has followed it.
 const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
@@ -44,7 +44,14 @@ const BATCH_OUTPUT_BYTES_MAX: usize = 8 << 20;
 
 const FETCH_ROW_COUNT_MAX: usize = 20_000;
 
-const PREFETCH_EVENT_COUNT_MAX: usize = 2048;
+/// The rows of more events would leave the core's cache before their turn.
+const PREFETCH_EVENT_COUNT_MAX: usize = 512;
+
+/// A slice of a large transaction has as many rows as this number of prefetches.
+const SLICE_PREFETCH_COUNT: usize = 8;
+
+/// Another thread has written the rows of the events, so each is requested this far ahead.
+const PREFETCH_DISTANCE_EVENT_COUNT: usize = 4;
 
 /// The rows that a commit writes or moves between two looks at the clock.
 const SLICE_ROW_COUNT: usize = 64;
@@ -525,6 +532,11 @@ impl Ingest<'_> {
             self.active.prefetch_size.record_step(self.environment.get_time() - started_at);
         }
         batch.cached_event_count -= 1;
+        if let Some(Ok(Event::Change(_, Change::Row(change)))) =
+            batch.events.as_slice().get(PREFETCH_DISTANCE_EVENT_COUNT)
+        {
+            change.converted.iter().for_each(PackedChange::prefetch_bytes);
+        }
         batch.events.next()
     }
 
@@ -606,7 +618,11 @@ impl Ingest<'_> {
             self.active.origin.history.server_start_us = self.active.server_start_us;
             self.active.is_origin_changed = true;
         }
-        let slice_row_count = if self.has_background_capacity() { 2 * self.active.prefetch_size.get_size() } else { 0 };
+        let slice_row_count = if self.has_background_capacity() {
+            SLICE_PREFETCH_COUNT * self.active.prefetch_size.get_size()
+        } else {
+            0
+        };
         let Stream { tables, is_slice_due, .. } = self.active.get_stream_mut();
         tables.prepare_commit(self.replica, &commit, if std::mem::take(is_slice_due) { slice_row_count } else { 0 });
         if tables.is_deploy_due() || self.is_routing_deploy_due() {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use livejoin_data::{Bump, Row};
+use livejoin_writer::prefetch_memory;
 use pg_walstream::ColumnInfo;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -56,6 +57,10 @@ pub(crate) struct PackedChange {
 }
 
 impl PackedChange {
+    pub fn prefetch_bytes(&self) {
+        prefetch_memory(&self.bytes);
+    }
+
     pub(super) fn get_removed_key(&self) -> Option<&[u8]> {
         (self.key_start > 0).then(|| &self.bytes[..self.key_start])
     }

@@ -7,6 +7,8 @@ use livejoin_data::{Change, StreamId, append_change};
 use livejoin_protocol::part_batch::{PartBatch, PartSpan};
 use livejoin_protocol::record::{LogTopology, PART_BYTES_TARGET};
 
+use crate::prefetch_memory;
+
 /// A part exceeds `PART_BYTES_TARGET` by at most this and one change.
 const RUN_BYTES_TARGET: usize = 8 << 10;
 
@@ -15,6 +17,8 @@ const EARLY_PART_BYTES_MIN: usize = 8 << 10;
 
 /// A larger record is stored in several batches, so that a slow link keeps showing progress to both of its ends.
 pub(super) const BATCH_BYTES_TARGET: usize = 1 << 20;
+
+const PREFETCH_DISTANCE_RUN_COUNT: usize = 8;
 
 const RETAINED_BUFFER_BYTES_MAX: usize = 16 << 20;
 
@@ -60,28 +64,37 @@ impl Group {
         self.bytes.len() >= self.stream_count_min * EARLY_PART_BYTES_MIN
     }
 
-    /// Empties the group and returns its parts, ordered by replica set and stream. The stable sort keeps each stream in
-    /// position order.
+    /// Empties the group and returns its parts, ordered by replica set and stream.
     pub fn take_batches(
         &mut self,
         record_index: u64,
         topology: &LogTopology,
         batch_bytes_target: usize,
     ) -> Vec<AddressedBatch> {
-        let address_run = |(stream, range)| (topology.get_replica_set(stream), stream, range);
-        let mut runs: Vec<(u32, StreamId, Range<usize>)> = self.runs.drain(..).map(address_run).collect();
-        runs.sort_by_key(|(replica_set, stream, _)| (*replica_set, *stream));
+        // Integers are sorted without branches. The index keeps each stream in position order.
+        let create_key = |(index, (stream, _)): (usize, &(StreamId, _))| {
+            let fields = [topology.get_replica_set(*stream), stream.table.0, stream.partition.0, index as u32];
+            fields.into_iter().fold(0, |key, field| key << u32::BITS | u128::from(field))
+        };
+        let mut keys = Vec::from_iter(self.runs.iter().enumerate().map(create_key));
+        keys.sort_unstable();
+        let get_run = |key: &u128| &self.runs[*key as u32 as usize];
+        let get_replica_set = |key: &u128| (key >> (3 * u32::BITS)) as u32;
         let mut batches = Vec::new();
-        for set_runs in runs.chunk_by(|left, right| left.0 == right.0) {
-            let replica_set = set_runs[0].0;
-            let mut remaining_bytes: usize = set_runs.iter().map(|(_, _, range)| range.len()).sum();
+        for set_keys in keys.chunk_by(|left, right| get_replica_set(left) == get_replica_set(right)) {
+            let replica_set = get_replica_set(&set_keys[0]);
+            let set_runs = Vec::from_iter(set_keys.iter().map(get_run));
+            let mut remaining_bytes: usize = set_runs.iter().map(|(_, range)| range.len()).sum();
             let mut set_runs = set_runs.iter();
             while remaining_bytes > 0 {
                 let mut changes = Vec::with_capacity(remaining_bytes.min(batch_bytes_target + 2 * RUN_BYTES_TARGET));
                 let mut spans = Vec::new();
                 while changes.len() < batch_bytes_target
-                    && let Some((_, stream, range)) = set_runs.next()
+                    && let Some((stream, range)) = set_runs.next()
                 {
+                    if let Some((_, upcoming)) = set_runs.as_slice().get(PREFETCH_DISTANCE_RUN_COUNT) {
+                        prefetch_memory(&self.bytes[upcoming.clone()]);
+                    }
                     changes.extend_from_slice(&self.bytes[range.clone()]);
                     extend_spans(&mut spans, PartSpan { stream: *stream, byte_count: range.len() });
                 }
@@ -90,6 +103,7 @@ impl Group {
                     .push(AddressedBatch { replica_set, parts: PartBatch::new(record_index, &spans, changes.into()) });
             }
         }
+        self.runs.clear();
         self.bytes.clear();
         self.bytes.shrink_to(RETAINED_BUFFER_BYTES_MAX);
         self.stream_count_min = 0;

@@ -209,7 +209,7 @@ impl FanOutResolver {
         if write_parent_key(step.rows.key, columns, &source.row) && *step.rows.key == cursor.key {
             copy_count = self.move_unchanged_row(step, cursor.node, &source.key, &source.row, &cursor.partitions);
         }
-        let next_row = store.find_next_child(route.table, columns, cursor.next_row);
+        let next_row = store.find_next_child(route.table, columns, &cursor.key, cursor.next_row);
         self.cursor = next_row.map(|next_row| KeyCursor { next_row, ..cursor });
         copy_count
     }

@@ -246,7 +246,7 @@ impl RouteGraph {
                 partitions,
                 referrer_count,
             );
-            next_id = store.find_next_child(hop.table, &fan_out.referrer_columns, id);
+            next_id = store.find_next_child(hop.table, &fan_out.referrer_columns, &key, id);
         }
     }
 }

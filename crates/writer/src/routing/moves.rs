@@ -69,7 +69,7 @@ impl MoveResolver {
         let (table, columns) = (route.table, route.get_own_columns());
         let child = store.get_row_by_id(table, id);
         let is_child = write_parent_key(step.rows.key, columns, &child.row) && *step.rows.key == cascade.parent_key;
-        if let Some(next_child) = store.find_next_child(table, columns, id) {
+        if let Some(next_child) = store.find_next_child(table, columns, &cascade.parent_key, id) {
             self.cascades.push(Cascade { next_child, ..cascade });
         }
         if is_child && !step.rows.images.contains_key(table, &child.key) {

@@ -81,17 +81,18 @@ impl Prefetcher {
                 lookups.extend(targets.iter().map(|target| (target, start..keys.len())));
             }
         }
-        store.prefetch_rows(lookups.iter().filter_map(|(target, range)| match target {
+        let parents = lookups.iter().filter_map(|(target, range)| match target {
             Target::Parent(table) => {
                 Some(RowAccess { table: *table, key: &keys[range.clone()], insert_partition: None })
             }
             Target::Children { .. } => None,
-        }));
-        store.prefetch_children(lookups.iter().filter_map(|(target, range)| match target {
+        });
+        let children = lookups.iter().filter_map(|(target, range)| match target {
             Target::Parent(_) => None,
             &&Target::Children { table, ref columns, reads_rows } => {
                 Some(ChildAccess { table, columns, parent_key: &keys[range.clone()], reads_rows })
             }
-        }));
+        });
+        store.prefetch_relatives(parents, children);
     }
 }

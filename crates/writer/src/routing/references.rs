@@ -145,7 +145,7 @@ impl References {
                 self.budgets.debit_work(node, partitions.len().max(1));
                 counts.add_references(&partitions, 1);
             }
-            next_id = store.find_next_child(hop.table, columns, id);
+            next_id = store.find_next_child(hop.table, columns, key, id);
         }
         counts.consolidate_counts();
         if counts.sum_counts() >= CACHED_REFERENCE_COUNT_MIN {

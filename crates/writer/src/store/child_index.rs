@@ -66,11 +66,11 @@ impl ChildIndex {
         }
     }
 
-    /// `id` is the previous result. `get_parent_key` returns the key in the columns of that row.
-    pub fn find_next_row(&self, id: RowId, get_parent_key: impl FnOnce() -> Vec<u8>) -> Option<RowId> {
+    /// `id` is the previous result.
+    pub fn find_next_row(&self, parent_key: &[u8], id: RowId) -> Option<RowId> {
         match &self.children {
             Children::Memory(lists) => lists.find_next_row(id),
-            Children::Disk(set) => set.find_row(self.hash_key(&get_parent_key()), RowId(id.0 + 1)),
+            Children::Disk(set) => set.find_row(self.hash_key(parent_key), RowId(id.0 + 1)),
         }
     }
 

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use livejoin_data::{Route, Schema, TableId};
 
-use super::child_index::{ChildIndex, write_parent_key};
+use super::child_index::ChildIndex;
+use super::disk::IndexLookup;
 use super::memory::ChildLists;
-use super::{RowId, RowStore};
+use super::{RowAccess, RowId, RowStore};
 
 /// An insert into a list writes its first two nodes.
 const PREFETCHED_CHILD_COUNT: usize = 2;
@@ -80,7 +81,7 @@ impl RowStore {
             for index in &mut indexes {
                 if let Some((start, rows)) = index.first_unindexed_row.zip(table.get_disk_rows()) {
                     let ids = table.slots.iterate_rows_from(start).take(row_count_max);
-                    rows.get_file().load_records(ids.map(|id| (rows, id)).collect());
+                    rows.get_file().load_entries(ids.map(|id| (rows, id)).collect(), &self.codec);
                 }
                 while let Some(start) = index.first_unindexed_row.filter(|_| row_count_max > 0) {
                     let id = table.slots.find_row_from(start);
@@ -100,22 +101,22 @@ impl RowStore {
         self.find_child_index(table, columns)?.find_first_row(parent_key)
     }
 
-    /// As `prefetch_rows`, for the start of each list.
-    pub(crate) fn prefetch_children<'a>(&'a self, accesses: impl Iterator<Item = ChildAccess<'a>>) {
+    /// As `prefetch_rows` for `parents`, and the same for the start of each list of `accesses`.
+    pub(crate) fn prefetch_relatives<'a>(
+        &'a self,
+        parents: impl Iterator<Item = RowAccess<'a>>,
+        accesses: impl Iterator<Item = ChildAccess<'a>>,
+    ) {
         if let Some(file) = self.get_file() {
             let find_lookup = |access: ChildAccess<'a>| {
-                let lookup = self.find_child_index(access.table, access.columns)?.find_set(access.parent_key)?;
-                Some((&self.tables[&access.table], lookup))
+                let (set, hash) = self.find_child_index(access.table, access.columns)?.find_set(access.parent_key)?;
+                Some(IndexLookup { rows: self.tables[&access.table].get_disk_rows()?, set, hash })
             };
-            let (tables, lookups): (Vec<_>, Vec<_>) =
-                accesses.filter(|it| it.reads_rows).filter_map(find_lookup).unzip();
-            let results = file.load_first_rows(&lookups);
-            let ids = tables
-                .into_iter()
-                .zip(&results)
-                .flat_map(|(table, rows)| rows.get_ids().iter().map(move |id| (table, *id)));
-            return Self::prefetch_records(file, ids);
+            let child_lookups = accesses.filter(|it| it.reads_rows).filter_map(find_lookup);
+            let lookups = parents.filter_map(|it| self.find_key_lookup(it)).chain(child_lookups);
+            return file.load_lookups(lookups.collect(), &self.codec);
         }
+        self.prefetch_rows(parents);
         let find_lists = |access: ChildAccess<'a>| {
             let (lists, hash) = self.find_child_index(access.table, access.columns)?.find_lists(access.parent_key)?;
             lists.prefetch_head(hash);
@@ -142,25 +143,29 @@ impl RowStore {
     }
 
     /// Continues `find_first_child`. The table must not have changed since.
-    pub(crate) fn find_next_child(&self, table: TableId, columns: &[usize], id: RowId) -> Option<RowId> {
-        self.find_child_index(table, columns)?.find_next_row(id, || {
-            let mut key = Vec::new();
-            write_parent_key(&mut key, columns, &self.tables[&table].get_row(&self.codec, id.get_location()));
-            key
-        })
+    pub(crate) fn find_next_child(
+        &self,
+        table: TableId,
+        columns: &[usize],
+        parent_key: &[u8],
+        id: RowId,
+    ) -> Option<RowId> {
+        self.find_child_index(table, columns)?.find_next_row(parent_key, id)
     }
 
     /// Returns the ids of up to `row_count_max` rows of `table` from `start` on, and loads those rows from the disk.
     pub(crate) fn prefetch_rows_from(&self, table: TableId, start: RowId, row_count_max: usize) -> Vec<RowId> {
         let Some(table) = self.tables.get(&table) else { return Vec::new() };
         let ids = Vec::from_iter(table.slots.iterate_rows_from(start).take(row_count_max));
-        self.get_file().into_iter().for_each(|file| Self::prefetch_records(file, ids.iter().map(|id| (table, *id))));
+        if let Some(rows) = table.get_disk_rows() {
+            rows.get_file().load_entries(ids.iter().map(|id| (rows, *id)).collect(), &self.codec);
+        }
         ids
     }
 
     /// Requires that the row exists.
     pub(crate) fn get_row_by_id(&self, table: TableId, id: RowId) -> KeyedRow<'_> {
-        let entry = self.tables[&table].get_entry(id.get_location());
-        KeyedRow { key: entry.get_key(), row: entry.map_entry(|entry| self.codec.decompress_row(table, entry)) }
+        let (table, location) = (&self.tables[&table], id.get_location());
+        KeyedRow { key: table.get_key(location), row: table.get_row(&self.codec, location) }
     }
 }

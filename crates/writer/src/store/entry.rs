@@ -1,10 +1,6 @@
 //! A row with its key, as it is stored: `varint(key length * 2 + is_compressed) varint(row length) key row`.
 
-use std::borrow::Cow;
-
 use integer_encoding::VarInt;
-
-use super::disk::Record;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
@@ -35,6 +31,12 @@ impl<'a> Entry<'a> {
         row[..self.row.len()].copy_from_slice(self.row);
     }
 
+    pub(super) fn append_to(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.resize(start + self.count_encoded_bytes(), 0);
+        self.encode_into(&mut bytes[start..]);
+    }
+
     /// Returns the length that the header at the start of `bytes` states, which may be corrupt.
     pub(super) fn read_encoded_length(bytes: &[u8]) -> Option<usize> {
         let (first, first_bytes) = usize::decode_var(bytes)?;
@@ -60,35 +62,4 @@ fn decode_length(bytes: &[u8]) -> (usize, &[u8]) {
         _ => usize::decode_var(bytes).expect("an entry has a header"),
     };
     (length, &bytes[byte_count..])
-}
-
-/// Keeps a stored entry readable.
-#[expect(clippy::large_enum_variant, reason = "it lives on the stack, and saves an allocation per lookup")]
-pub(super) enum EntryHandle<'a> {
-    InMemory(Entry<'a>),
-    InRecord { record: Record, offset: usize },
-}
-
-impl<'a> EntryHandle<'a> {
-    #[inline]
-    pub fn get_entry(&self) -> Entry<'_> {
-        match self {
-            Self::InMemory(entry) => *entry,
-            Self::InRecord { record, offset } => Entry::decode_from(&record[*offset..]),
-        }
-    }
-
-    /// Returns the result of `get_bytes`, which is copied if it borrows from a record.
-    #[inline]
-    pub fn map_entry(&self, get_bytes: impl FnOnce(Entry<'_>) -> Cow<'_, [u8]>) -> Cow<'a, [u8]> {
-        match self {
-            Self::InMemory(entry) => get_bytes(*entry),
-            Self::InRecord { .. } => get_bytes(self.get_entry()).into_owned().into(),
-        }
-    }
-
-    #[inline]
-    pub fn get_key(&self) -> Cow<'a, [u8]> {
-        self.map_entry(|entry| entry.key.into())
-    }
 }

@@ -26,6 +26,7 @@ use livejoin_data::{Change, PartitionId, StreamId, TableId};
 pub(crate) use self::child_index::write_parent_key;
 pub(crate) use self::children::{ChildAccess, KeyedRow};
 pub use self::codec::RowCodec;
+use self::disk::IndexLookup;
 pub use self::disk::{RowFile, RowFileConfig, RowFileMetrics, WritePressure};
 pub(crate) use self::entry::Entry;
 use self::memory::Prefetch;
@@ -147,7 +148,7 @@ impl RowStore {
     /// Returns the partition of a row and the bytes that it occupies, without decompressing it.
     pub fn find_row(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, usize)> {
         let (table, location) = self.find_location(table, key)?;
-        Some((table.slots.get_partition(location.page_id), table.get_entry(location).get_entry().row.len()))
+        Some((table.slots.get_partition(location.page_id), table.read_entry(location, |entry| entry.row.len())))
     }
 
     #[inline]
@@ -162,17 +163,7 @@ impl RowStore {
     /// misses of different keys overlap.
     pub fn prefetch_rows<'a>(&self, accesses: impl Iterator<Item = RowAccess<'a>>) {
         if let Some(file) = self.get_file() {
-            let find_lookup = |access: RowAccess<'_>| {
-                let table = self.tables.get(&access.table)?;
-                Some((table, (table.get_disk_rows()?.get_index(), table.hash_key(access.key).get_short_hash())))
-            };
-            let (tables, lookups): (Vec<_>, Vec<_>) = accesses.filter_map(find_lookup).unzip();
-            let results = file.load_first_rows(&lookups);
-            let ids = tables
-                .into_iter()
-                .zip(&results)
-                .flat_map(|(table, rows)| rows.get_ids().iter().map(move |id| (table, *id)));
-            return Self::prefetch_records(file, ids);
+            return file.load_lookups(accesses.filter_map(|it| self.find_key_lookup(it)).collect(), &self.codec);
         }
         let mut prefetches = Vec::with_capacity(Self::PREFETCH_ROW_COUNT);
         accesses.for_each(|RowAccess { table, key, insert_partition }| {
@@ -189,13 +180,11 @@ impl RowStore {
         if self.get_file().is_some() { Self::DISK_PREFETCH_ROW_COUNT } else { Self::PREFETCH_ROW_COUNT }
     }
 
-    /// Loads the rows with `ids`, which must exist, from the disk.
-    fn prefetch_records<'a>(file: &RowFile, ids: impl Iterator<Item = (&'a TableStore, RowId)>) {
-        let find_rows = |(table, id): (&'a TableStore, RowId)| {
-            table.slots.prefetch_page(id.get_location().page_id);
-            Some((table.get_disk_rows()?, id))
-        };
-        file.load_records(ids.filter_map(find_rows).collect());
+    /// Returns `None` unless the table is on disk.
+    fn find_key_lookup(&self, access: RowAccess<'_>) -> Option<IndexLookup<'_>> {
+        let table = self.tables.get(&access.table)?;
+        let rows = table.get_disk_rows()?;
+        Some(IndexLookup { rows, set: rows.get_index(), hash: table.hash_key(access.key).get_short_hash() })
     }
 
     /// Returns the current symbol tables. While a clone is held, any change replaces the `Arc`.
@@ -225,7 +214,10 @@ impl RowStore {
         let Some(table) = self.tables.get_mut(&stream.table) else { return };
         let hash = table.hash_key(key);
         let location = table.find_location(hash, key, Some(stream.partition));
-        observe_before(location.map(|location| table.get_entry(location)).as_ref().map(|it| it.get_entry()));
+        match location {
+            Some(location) => table.read_entry(location, |entry| observe_before(Some(entry))),
+            None => observe_before(None),
+        }
         write_change(table, &mut self.codec, stream, change, hash, location, compressed_row);
     }
 

@@ -7,7 +7,7 @@ use livejoin_data::{PartitionId, TableId};
 use super::child_index::ChildIndex;
 use super::codec::{RowCodec, Sample};
 use super::disk::{DiskRows, RowFile};
-use super::entry::{Entry, EntryHandle};
+use super::entry::Entry;
 use super::memory::{MemoryRows, Prefetch, SlabSource};
 use super::slots::{KeyHash, Location, RowId, Slots};
 
@@ -49,7 +49,7 @@ impl TableStore {
     pub fn new(id: TableId, seed: u64, medium: Medium) -> Self {
         let rows = match medium {
             Medium::Memory(slab_source) => Rows::Memory(MemoryRows::new(slab_source)),
-            Medium::Disk(file) => Rows::Disk(DiskRows::new(file)),
+            Medium::Disk(file) => Rows::Disk(DiskRows::new(id, file)),
         };
         Self { id, seed, slots: Slots::default(), rows, sample: Sample::default(), child_indexes: Vec::new() }
     }
@@ -64,20 +64,34 @@ impl TableStore {
     }
 
     #[inline]
-    pub fn get_entry(&self, location: Location) -> EntryHandle<'_> {
+    pub fn read_entry<T>(&self, location: Location, convert: impl FnOnce(Entry<'_>) -> T) -> T {
         match &self.rows {
-            Rows::Memory(rows) => EntryHandle::InMemory(rows.get_entry(location)),
-            Rows::Disk(rows) => rows.get_entry(location),
+            Rows::Memory(rows) => convert(rows.get_entry(location)),
+            Rows::Disk(rows) => rows.read_entry(location, convert),
+        }
+    }
+
+    /// Returns the result of `get_bytes`, which is copied unless the table is in memory.
+    #[inline]
+    fn map_entry(&self, location: Location, get_bytes: impl FnOnce(Entry<'_>) -> Cow<'_, [u8]>) -> Cow<'_, [u8]> {
+        match &self.rows {
+            Rows::Memory(rows) => get_bytes(rows.get_entry(location)),
+            Rows::Disk(rows) => rows.read_entry(location, |entry| get_bytes(entry).into_owned()).into(),
         }
     }
 
     #[inline]
     pub fn get_row(&self, codec: &RowCodec, location: Location) -> Cow<'_, [u8]> {
-        self.get_entry(location).map_entry(|entry| codec.decompress_row(self.id, entry))
+        self.map_entry(location, |entry| codec.decompress_row(self.id, entry))
+    }
+
+    #[inline]
+    pub fn get_key(&self, location: Location) -> Cow<'_, [u8]> {
+        self.map_entry(location, |entry| entry.key.into())
     }
 
     pub fn iterate_keys(&self, page_id: usize) -> impl Iterator<Item = Cow<'_, [u8]>> {
-        self.slots.iterate_locations(page_id).map(|location| self.get_entry(location).get_key())
+        self.slots.iterate_locations(page_id).map(|location| self.get_key(location))
     }
 
     #[inline]
@@ -93,7 +107,7 @@ impl TableStore {
         match &self.rows {
             Rows::Memory(rows) => rows.find_location(hash, |it| is_in_partition(it) && rows.get_entry(it).key == key),
             Rows::Disk(rows) => {
-                rows.find_location(hash, |it| is_in_partition(it) && rows.get_entry(it).get_entry().key == key)
+                rows.find_location(hash, |it| is_in_partition(it) && rows.read_entry(it, |entry| entry.key == key))
             }
         }
     }
@@ -147,7 +161,7 @@ impl TableStore {
             && self.slots.find_page(partition, 0).is_some()
             && self.slots.has_only_partition(partition)
         {
-            self.rows = Rows::Disk(DiskRows::new(rows.get_file().clone()));
+            self.rows = Rows::Disk(DiskRows::new(self.id, rows.get_file().clone()));
             self.slots.free_all_slots();
             std::mem::take(&mut self.child_indexes).into_iter().for_each(|index| self.add_child_index(index.columns));
         }

@@ -1,12 +1,7 @@
 //! The results of recent reads. Both caches are direct-mapped, so the memory that a lookup touches can be prefetched.
 
-use smallvec::SmallVec;
-
 use super::row_set::FirstRows;
-use crate::store::prefetch_memory;
-
-/// A copy of a record. A short one needs no allocation.
-pub(crate) type Record = SmallVec<[u8; 232]>;
+use crate::store::{Entry, prefetch_memory};
 
 /// Names the table or the index that a cached value belongs to. It is never reused, and never 0.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -54,31 +49,32 @@ pub(super) struct RingRange {
     length: usize,
 }
 
-/// Keeps records in a ring buffer, in which a new one overwrites the oldest.
-pub(super) struct RecordCache {
+/// Keeps encoded entries in a ring buffer, in which a new one overwrites the oldest.
+pub(super) struct EntryCache {
     pub ranges: DirectCache<RingRange>,
     ring: Box<[u8]>,
     end: usize,
 }
 
-impl RecordCache {
-    pub fn get_record(&self, key: CacheKey) -> Option<&[u8]> {
+impl EntryCache {
+    pub fn get_bytes(&self, key: CacheKey) -> Option<&[u8]> {
         let range = self.ranges.get_value(key).filter(|range| range.start + self.ring.len() >= self.end)?;
         Some(&self.ring[range.start % self.ring.len()..][..range.length])
     }
 
-    /// Only removes the old record of `key` if the new one is larger than the ring.
-    pub fn insert_record(&mut self, key: CacheKey, record: &[u8]) {
-        if record.len() > self.ring.len() {
+    /// Only removes the old entry of `key` if the new one is larger than the ring.
+    pub fn insert_entry(&mut self, key: CacheKey, entry: Entry<'_>) {
+        let length = entry.count_encoded_bytes();
+        if length > self.ring.len() {
             return self.ranges.remove_value(key);
         }
-        if self.end % self.ring.len() + record.len() > self.ring.len() {
+        if self.end % self.ring.len() + length > self.ring.len() {
             self.end = self.end.next_multiple_of(self.ring.len());
         }
         let offset = self.end % self.ring.len();
-        self.ring[offset..][..record.len()].copy_from_slice(record);
-        self.ranges.insert_value(key, RingRange { start: self.end, length: record.len() });
-        self.end += record.len();
+        entry.encode_into(&mut self.ring[offset..][..length]);
+        self.ranges.insert_value(key, RingRange { start: self.end, length });
+        self.end += length;
     }
 }
 
@@ -86,7 +82,7 @@ pub(super) struct Caches {
     /// By the hash.
     pub first_rows: DirectCache<FirstRows>,
     /// By the id of the row.
-    pub records: RecordCache,
+    pub entries: EntryCache,
 }
 
 impl Caches {
@@ -94,11 +90,11 @@ impl Caches {
     pub fn new(byte_count: usize) -> Self {
         let slot_count = byte_count / 4 / (size_of::<(CacheKey, FirstRows)>() + size_of::<(CacheKey, RingRange)>());
         let ring = vec![0; (byte_count * 3 / 4).max(1)].into();
-        let records = RecordCache { ranges: DirectCache::new(slot_count), ring, end: 0 };
-        Self { first_rows: DirectCache::new(slot_count), records }
+        let entries = EntryCache { ranges: DirectCache::new(slot_count), ring, end: 0 };
+        Self { first_rows: DirectCache::new(slot_count), entries }
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
-        size_of_val(&*self.first_rows.0) + size_of_val(&*self.records.ranges.0) + self.records.ring.len()
+        size_of_val(&*self.first_rows.0) + size_of_val(&*self.entries.ranges.0) + self.entries.ring.len()
     }
 }

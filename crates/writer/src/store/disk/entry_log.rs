@@ -16,7 +16,7 @@ use crate::store::entry::Entry;
 use crate::store::{RowId, prefetch_memory};
 
 const CHECKSUM_BYTES: usize = 4;
-pub(super) const RECORD_HEADER_BYTES: usize = CHECKSUM_BYTES + size_of::<RowId>();
+const RECORD_HEADER_BYTES: usize = CHECKSUM_BYTES + size_of::<RowId>();
 
 /// A record's length is stored in these units, rounded up.
 const LENGTH_UNIT_BYTES: usize = 32;
@@ -135,11 +135,11 @@ impl EntryLog {
             .for_each(|it| blocks.prefetch_state(it));
     }
 
-    /// Passes the record of the row `id`, which must exist, to `convert`.
-    pub fn read_record<T>(&self, blocks: &BlockFile, id: RowId, convert: impl FnOnce(&[u8]) -> T) -> T {
+    /// Passes the entry of the row `id`, which must exist, to `convert`.
+    pub fn read_entry<T>(&self, blocks: &BlockFile, id: RowId, convert: impl FnOnce(Entry<'_>) -> T) -> T {
         let address = *self.get_address(id);
         let (segment, offset) = (self.segments[address.get_segment_index()], usize::from(address.offset));
-        let convert_record = |bytes: &[u8]| convert(&bytes[..get_record_length(bytes)]);
+        let convert_record = |bytes: &[u8]| convert(Entry::decode_from(&bytes[RECORD_HEADER_BYTES..]));
         let Some(block) = segment.block else { return convert_record(&self.open_bytes[offset..]) };
         let end = match address.get_length_class() {
             LARGE_LENGTH_CLASS => usize::MAX,
@@ -149,10 +149,9 @@ impl EntryLog {
         blocks.read_range(block, offset..end, is_valid, convert_record)
     }
 
-    /// Sets the entry of the row `id`, and passes the new record to `observe_record`.
-    pub fn write_entry(&mut self, id: RowId, entry: Entry<'_>, observe_record: impl FnOnce(&[u8])) {
+    pub fn write_entry(&mut self, id: RowId, entry: Entry<'_>) {
         self.release_record(id);
-        self.append_record(id, entry, observe_record);
+        self.append_record(id, entry);
         self.compact_segments();
     }
 
@@ -161,7 +160,7 @@ impl EntryLog {
         self.compact_segments();
     }
 
-    fn append_record(&mut self, id: RowId, entry: Entry<'_>, observe_record: impl FnOnce(&[u8])) {
+    fn append_record(&mut self, id: RowId, entry: Entry<'_>) {
         let length = RECORD_HEADER_BYTES + entry.count_encoded_bytes();
         let is_large = length.div_ceil(LENGTH_UNIT_BYTES) >= LARGE_LENGTH_CLASS;
         if !is_large && !self.open_bytes.is_empty() && self.open_bytes.len() + length > self.segment_bytes_max {
@@ -181,7 +180,6 @@ impl EntryLog {
         content[..size_of::<RowId>()].copy_from_slice(&id.0.to_le_bytes());
         entry.encode_into(&mut content[size_of::<RowId>()..]);
         checksum.copy_from_slice(&compute_checksum(content, segment.serial));
-        observe_record(&bytes[offset..]);
         let address = Address::new(index, offset, length);
         segment.total_weight += address.get_length_class() as u16;
         segment.live_weight += address.get_length_class() as u16;
@@ -260,7 +258,7 @@ impl EntryLog {
         for (id, address) in records {
             self.release_record(id);
             let entry = Entry::decode_from(&bytes[usize::from(address.offset) + RECORD_HEADER_BYTES..]);
-            self.append_record(id, entry, |_| {});
+            self.append_record(id, entry);
         }
     }
 }

@@ -17,18 +17,19 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Instant;
 
+use livejoin_data::TableId;
 use livejoin_disk::{DirectoryConfig, DirectoryDisk, Disk, LaneConfig};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use self::block_file::{BlockFile, BlockId};
-pub(super) use self::cache::Record;
 use self::cache::{CacheKey, Caches, OwnerId};
-use self::entry_log::{EntryLog, RECORD_HEADER_BYTES};
+use self::entry_log::EntryLog;
+pub(super) use self::prefetch::IndexLookup;
 use self::readers::Readers;
 pub(super) use self::row_set::RowSet;
-use super::entry::{Entry, EntryHandle};
+use super::entry::Entry;
 use super::slots::{KeyHash, Location, RowId};
 
 const UNUSED_LANE: LaneConfig = LaneConfig { thread_name: "unused", thread_count: 0, nice_increment: 0 };
@@ -178,6 +179,7 @@ impl RowFile {
 }
 
 pub(super) struct DiskRows {
+    table: TableId,
     file: RowFile,
     owner: OwnerId,
     index: RowSet,
@@ -185,8 +187,9 @@ pub(super) struct DiskRows {
 }
 
 impl DiskRows {
-    pub fn new(file: RowFile) -> Self {
+    pub fn new(table: TableId, file: RowFile) -> Self {
         Self {
+            table,
             owner: file.allocate_owner(),
             index: RowSet::new(file.clone()),
             entries: EntryLog::new(file.clone()),
@@ -216,36 +219,40 @@ impl DiskRows {
         Some(id.get_location())
     }
 
-    pub fn get_entry(&self, location: Location) -> EntryHandle<'static> {
-        let id = RowId::from_location(location);
-        let key = CacheKey(self.owner, id.0);
-        let cached_record = self.file.lock_caches().records.get_record(key).map(Record::from_slice);
-        let record = cached_record.unwrap_or_else(|| {
-            let record = self.entries.read_record(&self.file.get_blocks(), id, Record::from_slice);
-            self.file.lock_caches().records.insert_record(key, &record);
-            record
-        });
-        EntryHandle::InRecord { record, offset: RECORD_HEADER_BYTES }
+    fn get_cache_key(&self, id: RowId) -> CacheKey {
+        CacheKey(self.owner, id.0)
+    }
+
+    /// Passes the entry at `location` to `convert`, which must not access the file. A prefetched entry is uncompressed.
+    #[inline]
+    pub fn read_entry<T>(&self, location: Location, convert: impl FnOnce(Entry<'_>) -> T) -> T {
+        let (id, mut caches) = (RowId::from_location(location), self.file.lock_caches());
+        if let Some(bytes) = caches.entries.get_bytes(self.get_cache_key(id)) {
+            return convert(Entry::decode_from(bytes));
+        }
+        self.entries.read_entry(&self.file.get_blocks(), id, |entry| {
+            caches.entries.insert_entry(self.get_cache_key(id), entry);
+            convert(entry)
+        })
     }
 
     /// Bypasses the cache, which a load would only flush.
     pub fn insert_entry(&mut self, hash: KeyHash, location: Location, entry: Entry<'_>) {
         let id = RowId::from_location(location);
         self.index.toggle_row(hash.get_short_hash(), id);
-        self.entries.write_entry(id, entry, |_| {});
+        self.entries.write_entry(id, entry);
     }
 
     pub fn replace_entry(&mut self, location: Location, entry: Entry<'_>) {
         let id = RowId::from_location(location);
-        let cache_record =
-            |record: &[u8]| self.file.lock_caches().records.insert_record(CacheKey(self.owner, id.0), record);
-        self.entries.write_entry(id, entry, cache_record);
+        self.entries.write_entry(id, entry);
+        self.file.lock_caches().entries.insert_entry(self.get_cache_key(id), entry);
     }
 
     pub fn remove_entry(&mut self, hash: KeyHash, location: Location) {
         let id = RowId::from_location(location);
         self.index.toggle_row(hash.get_short_hash(), id);
-        self.file.lock_caches().records.ranges.remove_value(CacheKey(self.owner, id.0));
+        self.file.lock_caches().entries.ranges.remove_value(self.get_cache_key(id));
         self.entries.remove_entry(id);
     }
 }

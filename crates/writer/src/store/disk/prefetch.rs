@@ -3,74 +3,124 @@
 //! One lookup is a chain of about ten cache misses, and a read of the file. Here several threads take slices of the lookups,
 //! and each takes one step of the chain for its whole slice, so that the misses and the reads overlap.
 
-use super::cache::CacheKey;
+use super::block_file::BlockFile;
+use super::cache::{Caches, EntryCache};
 use super::row_set::FirstRows;
 use super::{DiskRows, RowFile, RowSet};
-use crate::store::{RowId, prefetch_memory};
+use crate::store::{Entry, RowCodec, RowId, prefetch_memory};
+
+/// The first rows with `hash` in `set`, which is an index of `rows`.
+#[derive(Clone, Copy)]
+pub(in crate::store) struct IndexLookup<'a> {
+    pub rows: &'a DiskRows,
+    pub set: &'a RowSet,
+    pub hash: u32,
+}
+
+impl<'a> IndexLookup<'a> {
+    fn get_cached_rows(&self, caches: &Caches) -> Option<FirstRows> {
+        let first_rows = caches.first_rows.get_value(self.set.get_cache_key(self.hash));
+        first_rows.copied().filter(|_| !self.set.has_recent_change(self.hash))
+    }
+
+    fn list_rows(self, first_rows: &FirstRows) -> impl Iterator<Item = (&'a DiskRows, RowId)> {
+        first_rows.get_ids().iter().map(move |id| (self.rows, *id))
+    }
+}
+
+/// The uncompressed entries that a thread has read.
+struct EntryBatch<'a> {
+    rows: Vec<(&'a DiskRows, RowId)>,
+    bytes: Vec<u8>,
+}
+
+impl<'a> EntryBatch<'a> {
+    fn read(file: &RowFile, blocks: &BlockFile, codec: &RowCodec, mut rows: Vec<(&'a DiskRows, RowId)>) -> Self {
+        rows.iter().for_each(|(table, id)| table.entries.prefetch_address(*id));
+        rows.iter().for_each(|(table, id)| table.entries.prefetch_segment(*id));
+        rows.iter().for_each(|(table, id)| table.entries.prefetch_block(blocks, *id));
+        let mut bytes = Vec::with_capacity(file.get_config().block_bytes);
+        // A batch of large rows would not fit the cache. They are read in their turn.
+        let is_small = |row: &[u8]| row.len() <= file.get_config().block_bytes;
+        rows.retain(|(table, id)| {
+            table.entries.read_entry(blocks, *id, |entry| {
+                let row = is_small(entry.row).then(|| codec.decompress_row(table.table, entry));
+                row.map(|row| Entry { key: entry.key, row: &row, is_compressed: false }.append_to(&mut bytes)).is_some()
+            })
+        });
+        Self { rows, bytes }
+    }
+
+    /// Also prefetches the addresses, which a write of a row changes.
+    fn prefetch_slots(&self, cache: &EntryCache) {
+        prefetch_memory(&self.bytes);
+        for (table, id) in &self.rows {
+            cache.ranges.prefetch_slot(table.get_cache_key(*id));
+            table.entries.prefetch_address(*id);
+        }
+    }
+
+    fn insert_entries(&self, cache: &mut EntryCache) {
+        let mut bytes = &self.bytes[..];
+        for (table, id) in &self.rows {
+            let entry = Entry::decode_from(bytes);
+            cache.insert_entry(table.get_cache_key(*id), entry);
+            table.entries.prefetch_segment(*id);
+            bytes = &bytes[entry.count_encoded_bytes()..];
+        }
+    }
+}
+
+/// Prefetches for each batch while it inserts the previous one.
+fn insert_batches<'a>(cache: &mut EntryCache, batches: impl Iterator<Item = &'a EntryBatch<'a>>) {
+    let mut batches = batches.peekable();
+    while let Some(batch) = batches.next() {
+        batches.peek().into_iter().for_each(|next_batch| next_batch.prefetch_slots(cache));
+        batch.insert_entries(cache);
+    }
+}
+
+/// Returns whether `cache` has the row, and then prefetches it.
+fn prefetch_cached_entry(cache: &EntryCache, (table, id): (&DiskRows, RowId)) -> bool {
+    cache.get_bytes(table.get_cache_key(id)).map(prefetch_memory).is_some()
+}
 
 impl RowFile {
-    /// Returns the first rows of each pair of a set and a hash.
-    pub(in crate::store) fn load_first_rows(&self, lookups: &[(&RowSet, u32)]) -> Vec<FirstRows> {
-        let caches = self.lock_caches();
-        lookups.iter().for_each(|(set, hash)| caches.first_rows.prefetch_slot(set.get_cache_key(*hash)));
-        let (mut results, mut missing_indexes) = (Vec::with_capacity(lookups.len()), Vec::new());
-        for (index, (set, hash)) in lookups.iter().enumerate() {
-            let rows = caches.first_rows.get_value(set.get_cache_key(*hash)).filter(|_| !set.has_recent_change(*hash));
-            missing_indexes.extend(rows.is_none().then_some(index));
-            results.push(rows.copied().unwrap_or_default());
+    /// Loads the results of `lookups`, and their entries.
+    pub(in crate::store) fn load_lookups(&self, mut lookups: Vec<IndexLookup<'_>>, codec: &RowCodec) {
+        let mut caches = self.lock_caches();
+        lookups.iter().for_each(|it| caches.first_rows.prefetch_slot(it.set.get_cache_key(it.hash)));
+        for lookup in &lookups {
+            for (table, id) in lookup.list_rows(&lookup.get_cached_rows(&caches).unwrap_or_default()) {
+                caches.entries.ranges.prefetch_slot(table.get_cache_key(id));
+            }
         }
-        drop(caches);
-        let slices = self.0.readers.map_slices(&missing_indexes, |indexes| {
-            let blocks = self.get_blocks();
-            let start_lookup = |&index: &usize| lookups[index].0.start_lookup(lookups[index].1);
-            let prefetches = Vec::from_iter(indexes.iter().map(start_lookup));
+        lookups.retain(|lookup| {
+            let has_entries = |it| lookup.list_rows(&it).all(|row| prefetch_cached_entry(&caches.entries, row));
+            !lookup.get_cached_rows(&caches).is_some_and(has_entries)
+        });
+        let blocks = self.get_blocks();
+        let slices = self.0.readers.map_slices(&lookups, |lookups| {
+            let prefetches = Vec::from_iter(lookups.iter().map(|it| it.set.start_lookup(it.hash)));
             prefetches.iter().for_each(|prefetch| prefetch.request_leaf_contents(&blocks));
             prefetches.iter().for_each(|prefetch| prefetch.request_chunks(&blocks));
-            Vec::from_iter(indexes.iter().map(|&index| lookups[index].0.read_rows(&blocks, lookups[index].1, RowId(0))))
+            let results = Vec::from_iter(lookups.iter().map(|it| it.set.read_rows(&blocks, it.hash, RowId(0))));
+            let rows = lookups.iter().zip(&results).flat_map(|(lookup, first_rows)| lookup.list_rows(first_rows));
+            (EntryBatch::read(self, &blocks, codec, rows.collect()), results)
         });
-        let mut caches = self.lock_caches();
-        for (index, rows) in missing_indexes.into_iter().zip(slices.into_iter().flatten()) {
-            caches.first_rows.insert_value(lookups[index].0.get_cache_key(lookups[index].1), rows);
-            results[index] = rows;
+        slices.iter().for_each(|(_, results)| prefetch_memory(results));
+        for (lookup, first_rows) in lookups.iter().zip(slices.iter().flat_map(|(_, results)| results)) {
+            caches.first_rows.insert_value(lookup.set.get_cache_key(lookup.hash), *first_rows);
         }
-        results
+        insert_batches(&mut caches.entries, slices.iter().map(|(batch, _)| batch));
     }
 
     /// Requires that the rows exist.
-    pub(in crate::store) fn load_records(&self, mut rows: Vec<(&DiskRows, RowId)>) {
-        let get_key = |(table, id): &(&DiskRows, RowId)| CacheKey(table.owner, id.0);
-        let caches = self.lock_caches();
-        for row in &rows {
-            caches.records.ranges.prefetch_slot(get_key(row));
-            row.0.entries.prefetch_address(row.1);
-        }
-        rows.retain(|row| caches.records.get_record(get_key(row)).map(prefetch_memory).is_none());
-        drop(caches);
-        let slices = self.0.readers.map_slices(&rows, |rows| {
-            let blocks = self.get_blocks();
-            rows.iter().for_each(|(table, id)| table.entries.prefetch_address(*id));
-            rows.iter().for_each(|(table, id)| table.entries.prefetch_segment(*id));
-            rows.iter().for_each(|(table, id)| table.entries.prefetch_block(&blocks, *id));
-            let (mut bytes, mut lengths) = (Vec::new(), Vec::with_capacity(rows.len()));
-            for (table, id) in rows {
-                table.entries.read_record(&blocks, *id, |record| {
-                    // A batch of large rows would not fit the cache. They are read in their turn.
-                    let record = if record.len() <= self.0.config.block_bytes { record } else { &[] };
-                    bytes.extend_from_slice(record);
-                    lengths.push(record.len());
-                });
-            }
-            (bytes, lengths)
-        });
-        let (mut caches, mut rows) = (self.lock_caches(), rows.iter());
-        for (bytes, lengths) in &slices {
-            let mut bytes = &bytes[..];
-            for (&length, row) in lengths.iter().zip(rows.by_ref()).filter(|(length, _)| **length > 0) {
-                caches
-                    .records
-                    .insert_record(get_key(row), bytes.split_off(..length).expect("the slice has the record"));
-                row.0.entries.prefetch_segment(row.1);
-            }
-        }
+    pub(in crate::store) fn load_entries(&self, mut rows: Vec<(&DiskRows, RowId)>, codec: &RowCodec) {
+        let (mut caches, blocks) = (self.lock_caches(), self.get_blocks());
+        rows.iter().for_each(|(table, id)| caches.entries.ranges.prefetch_slot(table.get_cache_key(*id)));
+        rows.retain(|row| !prefetch_cached_entry(&caches.entries, *row));
+        let batches = self.0.readers.map_slices(&rows, |rows| EntryBatch::read(self, &blocks, codec, rows.to_vec()));
+        insert_batches(&mut caches.entries, batches.iter());
     }
 }

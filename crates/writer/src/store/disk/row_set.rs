@@ -46,10 +46,10 @@ struct Filter(Box<[u64]>);
 impl Filter {
     /// `elements` is sorted.
     fn build(elements: &[Element]) -> Self {
-        let list_hashes = || elements.chunk_by(|left, right| get_hash(*left) == get_hash(*right));
-        let mut words = vec![0; list_hashes().count().div_ceil(FILTER_HASHES_PER_WORD)];
-        for run in list_hashes() {
-            let (index, mask) = Self::locate_bits(get_hash(run[0]), words.len());
+        let new_hash_count = elements.windows(2).filter(|pair| get_hash(pair[0]) != get_hash(pair[1])).count();
+        let mut words = vec![0; (elements.len().min(1) + new_hash_count).div_ceil(FILTER_HASHES_PER_WORD)];
+        for element in elements {
+            let (index, mask) = Self::locate_bits(get_hash(*element), words.len());
             words[index] |= mask;
         }
         Self(words.into())
@@ -75,7 +75,7 @@ struct Chunk {
     checksum: u64,
 }
 
-/// Holds the elements that are in exactly one of `block` and `pending`. Both are sorted.
+/// Holds the elements that occur an odd number of times in `block`, which is sorted, and `pending`, which is not.
 #[derive(Default)]
 #[repr(align(64))]
 struct Leaf {
@@ -164,6 +164,20 @@ fn merge_elements<'a>(mut stored: &'a [[u8; 8]], mut pending: &'a [Element]) -> 
             }
         }
     })
+}
+
+/// Appends the elements that occur an odd number of times in two sorted lists, of which `pending` is much shorter.
+fn append_merged(output: &mut Vec<Element>, mut stored: &[[u8; 8]], pending: &[Element]) {
+    let decode = |bytes: &[u8; 8]| Element::from_le_bytes(*bytes);
+    for &element in pending.chunk_by(Element::eq).filter(|run| run.len() % 2 == 1).map(|run| &run[0]) {
+        let (run, remainder) = stored.split_at(stored.partition_point(|bytes| decode(bytes) < element));
+        output.extend(run.iter().map(decode));
+        stored = remainder.strip_prefix(&[element.to_le_bytes()]).unwrap_or_else(|| {
+            output.push(element);
+            remainder
+        });
+    }
+    output.extend(stored.iter().map(decode));
 }
 
 /// The lowest ids of a hash, in ascending order. There may be more only if it is full.
@@ -260,12 +274,11 @@ impl RowSet {
         self.recent.iter().for_each(|element| caches.first_rows.prefetch_slot(self.get_cache_key(get_hash(*element))));
         let ranks = Vec::from_iter(self.recent.iter().map(|element| self.find_rank(*element)));
         ranks.iter().for_each(|rank| prefetch_memory(std::slice::from_ref(self.get_leaf(*rank))));
-        ranks.iter().for_each(|rank| prefetch_memory(&self.get_leaf(*rank).pending));
         let pending_count_max = self.leaf_element_count_max.div_ceil(PENDING_DIVISOR);
         for (element, rank) in self.recent.drain(..).zip(ranks) {
             caches.first_rows.remove_value(CacheKey(self.owner, get_hash(element)));
             let pending = &mut self.leaves[self.leaf_indexes[rank] as usize].pending;
-            toggle_element(pending, element);
+            pending.push(element);
             full_elements.extend((pending.len() == pending_count_max).then_some(element));
         }
         drop(caches);
@@ -274,9 +287,13 @@ impl RowSet {
 
     fn rewrite_leaf(&mut self, rank: usize) {
         let index = self.leaf_indexes[rank];
-        let leaf = std::mem::take(&mut self.leaves[index as usize]);
+        let mut leaf = std::mem::take(&mut self.leaves[index as usize]);
+        leaf.pending.sort_unstable();
         let mut elements = Vec::with_capacity(leaf.chunks.len() * CHUNK_ELEMENT_COUNT + leaf.pending.len());
-        let merge_pending = |stored: &[[u8; 8]]| elements.extend(merge_elements(stored, &leaf.pending));
+        let merge_pending = |stored: &[[u8; 8]]| {
+            stored.chunks(2 * CHUNK_ELEMENT_COUNT).for_each(prefetch_memory);
+            append_merged(&mut elements, stored, &leaf.pending)
+        };
         leaf.read_chunks(&self.file.get_blocks(), 0..leaf.chunks.len(), merge_pending);
         leaf.block.into_iter().for_each(|block| self.file.lock_blocks().free_block(block));
         if elements.len() > self.leaf_element_count_max {
