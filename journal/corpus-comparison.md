@@ -17,3 +17,10 @@ Each query had results with rows. The 15 queries whose rows were reordered have 
 
 **Two queries were changed.** `drizzle_detail` and `prisma_order_by_reply_count` cut ties with a `LIMIT`, so SQL leaves their rows open, and they differed in a first run.
 The comparison appended the primary key to their orders.
+
+## Generated policies
+
+`match_postgres_under_generated_policies` gives each table two to four policies, permissive and restrictive, whose conditions read claims, the time and other tables.
+It compares generated queries with PostgreSQL under `SET ROLE`. With `LIVEJOIN_TEST_SCALE=15`, 129,744 results of 7,057 queries matched.
+
+It found one false refusal, which is fixed: an aggregate over a subquery took a policy's claim for a column of an outer query. A `FULL JOIN` is refused if a policy of its tables has a `LIMIT`.

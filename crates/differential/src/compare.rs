@@ -5,7 +5,7 @@ use livejoin_sql::Query;
 use livejoin_test_postgres::postgres::Statement;
 use livejoin_test_postgres::postgres::types::{Kind, Type};
 
-use crate::oracle::{Outcome, TextRow, parse_datum};
+use crate::oracle::{Outcome, TextRow, list_statement_parameters, parse_datum};
 use crate::replay::Outcomes;
 use crate::{QueryCase, Report};
 
@@ -19,7 +19,8 @@ fn format_type(postgres_type: &Type) -> String {
 
 /// Compares the types of the parameters, and the names and types of the columns.
 pub fn compare_types(query: &Query, statement: &Statement) -> Result<(), String> {
-    let parameters = query.parameters.iter().map(|parameter| parameter.data_type.strip_modifiers().to_string());
+    let parameters =
+        list_statement_parameters(query).into_iter().map(|parameter| parameter.data_type.strip_modifiers().to_string());
     let columns = query.columns.iter().map(|column| format!("{} {}", column.name, column.data_type.strip_modifiers()));
     let actual: Vec<_> = parameters.chain(columns).collect();
     let columns = statement.columns().iter().map(|column| format!("{} {}", column.name(), format_type(column.type_())));

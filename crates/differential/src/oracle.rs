@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Bump, DataType, Datum, Row, Schema, StreamId, encode_row, parse_text};
-use livejoin_sql::Query;
+use livejoin_sql::{Parameter, Query};
 use livejoin_test_postgres::postgres::error::SqlState;
 use livejoin_test_postgres::postgres::{Client, Error, Statement};
 use livejoin_test_postgres::{TestPostgres, query_text_rows, quote_literal};
@@ -15,6 +15,11 @@ use crate::Arguments;
 /// parameter values, which would raise errors of expressions that no row reaches.
 const SESSION_SETTINGS: &str = "SET search_path = pg_temp; SET session_replication_role = replica;
     SET plan_cache_mode = force_generic_plan; SET statement_timeout = '5min'";
+
+/// A predefined role to which policies apply.
+pub const SUBSCRIBER_ROLE: &str = "pg_read_all_data";
+/// The argument with all claims. A view that has it runs as `SUBSCRIBER_ROLE`.
+pub const TOKEN_ARGUMENT: &str = "jwt_ token";
 
 pub type TextRow = Vec<Option<String>>;
 
@@ -40,7 +45,9 @@ impl Oracle {
     pub fn create(server: &TestPostgres, schema_sql: &str, schema: Arc<Schema>) -> Self {
         let mut client = server.connect();
         client.batch_execute(SESSION_SETTINGS).unwrap();
-        client.batch_execute(schema_sql).unwrap();
+        let (tables_sql, policies_sql) =
+            schema_sql.split_at(schema_sql.find("CREATE POLICY").unwrap_or(schema_sql.len()));
+        client.batch_execute(&(tables_sql.to_owned() + &substitute_time(policies_sql))).unwrap();
         Self { client, schema, rows: Record::new(), statement_count: 0 }
     }
 
@@ -100,15 +107,25 @@ impl Oracle {
     }
 
     pub fn execute_query(&mut self, statement_name: &str, query: &Query, arguments: &Arguments) -> Outcome {
-        let values = query.parameters.iter().map(|parameter| arguments[&parameter.name].as_deref());
+        let values =
+            list_statement_parameters(query).into_iter().map(|parameter| arguments[&parameter.name].as_deref());
         let literals: Vec<_> = values.map(|text| text.map_or("NULL".to_owned(), quote_literal)).collect();
         let list = if literals.is_empty() { String::new() } else { format!("({})", literals.join(", ")) };
-        match query_text_rows(&mut self.client, &format!("EXECUTE {statement_name}{list}")) {
+        // The statements form one transaction.
+        let settings = arguments.get(TOKEN_ARGUMENT).and_then(Option::as_deref).map_or_else(String::new, |token| {
+            format!("SET LOCAL ROLE {SUBSCRIBER_ROLE}; SET LOCAL request.jwt.claims = {};", quote_literal(token))
+        });
+        match query_text_rows(&mut self.client, &format!("{settings} EXECUTE {statement_name}{list}")) {
             Ok(rows) => Outcome::Rows(rows),
             Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => Outcome::TooLarge,
             Err(error) => Outcome::Error(get_message(&error)),
         }
     }
+}
+
+/// Omits the claims that only policies read, whose names have a space.
+pub fn list_statement_parameters(query: &Query) -> Vec<&Parameter> {
+    query.parameters.iter().filter(|parameter| !parameter.name.contains(' ')).collect()
 }
 
 pub fn parse_datum<'a>(text: &'a Option<String>, data_type: &DataType, arena: &'a Bump) -> Datum<'a> {
@@ -129,7 +146,7 @@ fn substitute_time(sql: &str) -> String {
 
 /// Replaces each `:name` with `$number`, in the order of the parameters of `query`, or else of their first use.
 fn number_parameters(sql: &str, query: Option<&Query>, has_casts: bool) -> String {
-    let parameters = query.map_or(&[][..], |query| &query.parameters);
+    let parameters = query.map(list_statement_parameters).unwrap_or_default();
     let mut names: Vec<&str> = parameters.iter().map(|parameter| parameter.name.as_str()).collect();
     let (mut output, mut rest) = (String::new(), sql);
     while let Some((before, after)) = rest.split_once(':') {

@@ -11,7 +11,7 @@ pub struct Report {
     pub query_count: usize,
     /// Refused by both systems.
     pub invalid_query_count: usize,
-    /// Refused because of a documented size limit.
+    /// Refused because of a documented limit.
     pub over_limit_query_count: usize,
     /// Accepted with equal types, and not replayed because no result changes.
     pub discarded_query_count: usize,

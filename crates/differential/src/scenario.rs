@@ -115,6 +115,11 @@ pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
     report
 }
 
+/// The generator keeps a `LIMIT` out of the inputs of a `FULL JOIN`, but not out of their policies.
+fn is_policy_limit(schema: &Schema, message: &str) -> bool {
+    schema.definitions.subscriber.is_some() && message.contains("FULL JOIN is not supported with LIMIT")
+}
+
 fn has_changes(outcomes: &[Expectation]) -> bool {
     outcomes.windows(2).any(|pair| pair[0].outcome != pair[1].outcome)
 }
@@ -129,7 +134,7 @@ fn prepare_query<'a>(
     let compile = || Application::compile_queries(schema.clone(), &format!("-- name: main\n{}", case.sql));
     let application = match catch_unwind(compile) {
         Ok(Ok(application)) => Arc::new(add_routings(&application)),
-        Ok(Err(error)) if error.message.contains("exceeds") => {
+        Ok(Err(error)) if error.message.contains("exceeds") || is_policy_limit(schema, &error.message) => {
             report.over_limit_query_count += 1;
             return None;
         }

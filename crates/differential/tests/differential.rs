@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use livejoin_differential::{
-    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_hierarchy_scenario, generate_scenario,
-    generate_time_scenario, generate_transactions, run_scenario,
+    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_hierarchy_scenario,
+    generate_policy_scenario, generate_scenario, generate_time_scenario, generate_transactions, run_scenario,
 };
 use livejoin_sql::{Application, ApplicationSource, CompileError};
 use livejoin_test_postgres::TestPostgres;
@@ -62,6 +62,13 @@ fn match_postgres_through_routings_while_parents_move() {
     assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
     assert!(report.parent_routed_query_count * 2 > report.compared_query_count, "too few queries follow a parent");
     assert!(report.fan_out_query_count * 4 > report.compared_query_count, "too few queries follow referrers");
+}
+
+#[test]
+fn match_postgres_under_generated_policies() {
+    let report = run_scenarios(16, |seed| generate_policy_scenario(seed, QUERIES_PER_SCENARIO));
+    assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
+    assert!(report.changed_query_count * 2 > report.compared_query_count, "too few results change");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Queries: `WITH`, `UNION`, joins, grouping, order and limits.
 
-use livejoin_data::{DataType, Schema};
+use livejoin_data::{DataType, Schema, Table};
 use livejoin_sql::Parameter;
 
 use super::Random;
@@ -335,21 +335,21 @@ impl Generator<'_> {
 
     pub fn generate_table_item(&mut self, alias: &str) -> (String, Vec<Operand>) {
         let table = self.random.choose_item(&self.schema.tables);
-        let operands = table.list_columns().map(|(index, column)| {
-            let origin = match column.name.as_str() {
-                TENANT_COLUMN => Origin::TenantColumn,
-                _ if table.primary_key.contains(&index) => Origin::KeyColumn,
-                _ => Origin::TableColumn,
-            };
-            let cast = if column.data_type == DataType::Json { "::jsonb" } else { "" };
-            Operand {
-                sql: format!("{alias}.{}{cast}", column.name),
-                family: Family::from_type(&column.data_type),
-                origin,
-            }
-        });
-        (format!("{} {alias}", table.name), operands.collect())
+        (format!("{} {alias}", table.name), list_operands(table, alias))
     }
+}
+
+pub fn list_operands(table: &Table, alias: &str) -> Vec<Operand> {
+    let operands = table.list_columns().map(|(index, column)| {
+        let origin = match column.name.as_str() {
+            TENANT_COLUMN => Origin::TenantColumn,
+            _ if table.primary_key.contains(&index) => Origin::KeyColumn,
+            _ => Origin::TableColumn,
+        };
+        let cast = if column.data_type == DataType::Json { "::jsonb" } else { "" };
+        Operand { sql: format!("{alias}.{}{cast}", column.name), family: Family::from_type(&column.data_type), origin }
+    });
+    operands.collect()
 }
 
 /// Returns an empty string if there are no `items`.

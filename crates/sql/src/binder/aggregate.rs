@@ -72,7 +72,7 @@ impl ExpressionBinder<'_, '_> {
 
         let binder = &mut *self.binder;
         references.retain(|variable| {
-            variable.get_index() >= binder.variables.parameter_count
+            !binder.is_parameter(*variable)
                 && !subquery_columns.contains(variable)
                 && !binder.clock.defines_variable(*variable)
         });

@@ -60,6 +60,12 @@ impl Binder<'_> {
         variables.build_reference(*variable)
     }
 
+    /// Includes the claims that become parameters only when the statement is bound again.
+    pub(super) fn is_parameter(&self, variable: Variable) -> bool {
+        variable.get_index() < self.variables.parameter_count
+            || self.token_projections.values().any(|(other, _)| *other == variable)
+    }
+
     /// Returns the parameters that `block` reads and that the statement lacks.
     pub(super) fn list_token_parameters(&self, block: &Block) -> Vec<VariableInfo> {
         let free_variables = block.list_free_variables();
