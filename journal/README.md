@@ -13,6 +13,8 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [An engine's memory and time per view](engine-memory.md)
 - [Errors as values](errors-as-values.md)
 - [Set functions, full joins and regular expressions](ordinary-sql.md)
+- [The corpus and generated policies against PostgreSQL](corpus-comparison.md)
+- [The cost of a membership policy](policy-cost.md)
 - [Policies, views and SQL functions are inlined by the binder](inlined-definitions.md)
 - [A shape is a part of the parameter row](declared-filters.md)
 - [Ordered indexes and pages](ordered-reads.md)

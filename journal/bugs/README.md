@@ -419,6 +419,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N1103 | fixed | [a load of over 30 s outlasted its lease, and never ended](N1103-load-outlasts-its-lease.md) |
 | E2 | fixed | [a constant delay was forgotten after a minute](E2-constant-delay.md) |
 | V1 | fixed | [a tab was live while its resume waited](V1-live-while-a-resume-waits.md) |
+| V4 | fixed | [a list with eight orders read its whole key](V4-eight-orders.md) |
+| V9 | fixed | [`\u0000` in a `json` column failed its views](V9-nul-in-json.md) |
 | N1002 | fixed | [an index without disk space blocks the builds of later inputs](N1002-index-without-space-blocks-others.md) |
 | N992 | fixed | [a restart ignores a base whose version a rewind has discarded](N992-restart-ignores-a-surviving-base.md) |
 | N1001 | fixed | [a tenant's fast resumes wait for its slow ones](N1001-fast-resumes-wait-for-slow-ones.md) |
