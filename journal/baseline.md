@@ -44,7 +44,7 @@ Three alternating pairs used the seeds 7101 to 7103. The next section has their 
 
 ## The comparison at `8fbafc3`
 
-Three alternating pairs on a new virtual machine are in [docs/benchmarks/baseline.md](../docs/benchmarks/baseline.md).
+Three alternating pairs on a new virtual machine are in [the superseded figures](superseded-figures.md#comparison-with-the-baseline).
 These are the medians of both comparisons at the full rates, with read latencies:
 
 | Seeds | Commit | Acknowledgement p50 / p99 | Delivery p50 / p99 | Service cores | Service GiB |

@@ -1,6 +1,6 @@
 # The runs at peak
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures and the layouts A and B. No run had a wrong result. Latencies
+[Superseded figures](superseded-figures.md) has later runs and the layouts A and B. No run had a wrong result. Latencies
 are in milliseconds, and each row is one run.
 
 ## Steps
@@ -115,7 +115,7 @@ on another set of machines.
 | Cores of the two primaries | | | 2.4 | 2.4 | 2.4 | 2.4 | |
 | Cores of the generator | | | 11.7 | 12.0 | 11.7 | 11.8 | |
 
-![Latency, cores, memory and disk use in each second of seed 203](../docs/benchmarks/peak.svg)
+![Latency, cores, memory and disk use in each second of seed 203](peak.svg)
 
 **The acknowledgement misses its target on this network.** It takes seven network hops in sequence, and one round trip
 alone has a p99 near the target. In a sample of seed 201, the quorum of parts took 7 ms and the commit record 10 ms on average, of which

@@ -20,7 +20,7 @@ run there, with `perf` or with temporary timers around each phase of a poll and 
 | --- | --- |
 | Test a pattern's longest literal first, and index the searches by one trigram | `search-burst`: first results in 3.8 s instead of 10 s. `search-writes`: 0.35 engine cores instead of 0.76, of which the other tenants use 0.28 |
 | Searches that start at one position share the pass | 32 searches cost less than three single ones in counted work |
-| Keep only the matches beyond 130,000 rejected rows | See [the benchmark](../docs/benchmarks.md#skew) |
+| Keep only the matches beyond 130,000 rejected rows | See [the benchmark](../docs/benchmarks/variants.md#skew) |
 
 An automaton over all literals would have to be rebuilt for every subscription. A trigram index over the rows would make first results cheap too, but costs
 every write and several times the text on disk; it was not built.
