@@ -15,6 +15,8 @@ DELIVERY_TIMEOUT_S = 2
 RECOVERY_TIMEOUT_S = 10
 # For the recorder's own scheduling, and the transfer of `stale`.
 STALENESS_TOLERANCE_S = 0.5
+# Each can change a policy or copy a table. A large transaction does so after an unreported rollback or a fault.
+RESET_CAUSES = ("policy", "rewrite", "reload", "large")
 # A gateway that does not run cannot send `stale`.
 GATEWAY_STALLS = {"pause gateway", "throttle gateway"}
 
@@ -104,7 +106,10 @@ def check_subscription(
         if reason := observation.reset_reason:
             recording.counts[f"reset {reason}"] += 1
             events = list_events(recording, subscription.start_time, observation.time)
-            if reason == "frontier_violation" or not {"policy", "rewrite", "reload"} & set(events):
+            is_expected = reason in ("query_changed", "rewind") and any(
+                name.startswith(RESET_CAUSES) for name in events
+            )
+            if not is_expected:
                 violations["unexpected reset"].append(f"{view}: {reason} at {observation.version} during {events}")
         next_change: list[Change] = (
             changes[previous_index + 1 : previous_index + 2] if previous_index is not None else []
