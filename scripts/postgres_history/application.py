@@ -4,8 +4,12 @@ import random
 
 TEAM_COUNT = 40
 USER_COUNT = 30
+LABEL_COUNT = 20
 ISSUE_COUNT = 4000
 COMMENT_COUNT = 120_000
+# Beside those, the first few issues have many comments, so that a large transaction can change few partitions.
+BUSY_ISSUE_COUNT = 12
+BUSY_COMMENT_IDS = range(1_000_000, 1_060_000)
 DOCUMENT_COUNT = 300
 
 SCHEMA = """
@@ -26,11 +30,15 @@ CREATE POLICY member ON documents USING (team_id IN (
 CREATE POLICY clearance ON documents AS RESTRICTIVE USING (level <> 0);
 """
 
+BUSY_COMMENTS = f"""INSERT INTO comments SELECT n, n % {BUSY_ISSUE_COUNT}, 1, repeat('x', 250)
+  FROM generate_series({BUSY_COMMENT_IDS[0]}, {BUSY_COMMENT_IDS[-1]}) n"""
+
 INITIAL_ROWS = f"""
+{BUSY_COMMENTS};
 INSERT INTO teams SELECT n, 'team ' || n FROM generate_series(0, {TEAM_COUNT - 1}) n;
 INSERT INTO members SELECT n / 3, n * 7 % {TEAM_COUNT} FROM generate_series(0, {USER_COUNT * 3 - 1}) n;
 INSERT INTO issues SELECT n, n % {TEAM_COUNT}, n * 7 % 301, n * 13 % 50 FROM generate_series(0, {ISSUE_COUNT - 1}) n;
-INSERT INTO labels SELECT id, id * 3 % 7 FROM issues;
+INSERT INTO labels SELECT id, id * 3 % {LABEL_COUNT} FROM issues WHERE id < 400;
 INSERT INTO comments SELECT n, n % {ISSUE_COUNT}, n % 9, repeat(md5(n::text), 4)
   FROM generate_series(0, {COMMENT_COUNT - 1}) n;
 INSERT INTO documents SELECT int4send(n), n % {TEAM_COUNT}, n % 4, sha256(int4send(n))
@@ -50,6 +58,8 @@ QUERIES = {
         FROM issues i JOIN comments c ON c.issue_id = i.id WHERE i.team_id = :team_id""",
     "assigned": f"""SELECT i.id, i.team_id, {COMMENT_TOTALS} FROM issues i LEFT JOIN comments c ON c.issue_id = i.id
         WHERE i.assignee_id = :jwt_user GROUP BY i.id ORDER BY i.id""",
+    "labelled": f"""SELECT {COMMENT_TOTALS} FROM labels l JOIN issues i ON i.id = l.issue_id
+        JOIN comments c ON c.issue_id = i.id WHERE l.label_id = :label_id""",
     "guarded": "-- allow: is_member\nSELECT count(*)::int AS issue_count FROM issues WHERE team_id = :team_id",
     "filtered": """-- filter: priority = i.priority
 -- filter: assignee = i.assignee_id
@@ -71,6 +81,7 @@ def create_small_statement(generator: random.Random) -> str:
     number = generator.randrange
     issue_id, team_id, user_id = choose_skewed(generator, ISSUE_COUNT), number(TEAM_COUNT), number(USER_COUNT)
     comment_id, document_id = issue_id + ISSUE_COUNT * number(30), f"int4send({number(DOCUMENT_COUNT)})"
+    comment_id = generator.choice([comment_id, comment_id, generator.choice(BUSY_COMMENT_IDS)])
     random_text = f"(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, {generator.choice([1, 200])}))"
     weights = {
         f"UPDATE comments SET amount = amount + 1 WHERE id = {comment_id}": 10,
@@ -84,7 +95,7 @@ def create_small_statement(generator: random.Random) -> str:
         f"UPDATE issues SET priority = {number(55)} WHERE id = {issue_id}": 5,
         f"DELETE FROM issues WHERE id = {issue_id}": 0.5,
         f"INSERT INTO issues VALUES ({issue_id}, {team_id}, {user_id}, 50) ON CONFLICT DO NOTHING": 2,
-        f"INSERT INTO labels VALUES ({issue_id}, {number(7)}) ON CONFLICT DO NOTHING": 2,
+        f"INSERT INTO labels VALUES ({issue_id}, {number(LABEL_COUNT)}) ON CONFLICT DO NOTHING": 2,
         f"DELETE FROM labels WHERE issue_id = {issue_id}": 1,
         f"INSERT INTO members VALUES ({user_id}, {team_id % 8}) ON CONFLICT DO NOTHING": 0.5,
         f"DELETE FROM members WHERE user_id = {user_id} AND team_id = {team_id % 8}": 0.5,
@@ -96,14 +107,14 @@ def create_small_statement(generator: random.Random) -> str:
     return generator.choices(list(weights), list(weights.values()))[0]
 
 
-def create_large_transaction(generator: random.Random) -> tuple[str, str]:
-    """Returns a name and the statements of a transaction that changes half or all of a table."""
+def create_large_transaction(generator: random.Random, name_prefix: str) -> tuple[str, str]:
+    """Returns a name and the statements of a transaction that changes thousands of rows."""
     number = generator.randrange
-    half = f"abs(id) % 2 = {number(2)}"
+    half = f"abs(id) % 2 = {number(2)} AND abs(id) < {BUSY_COMMENT_IDS[0]}"
     update = f"UPDATE comments SET amount = (amount + 1) % 100 WHERE {half}"
     move = f"UPDATE comments SET issue_id = (issue_id + {1 + number(99)}) % {ISSUE_COUNT} WHERE {half}"
     small = create_small_statement(generator)
-    first_id = 1_000_000 + number(2) * 30_000
+    busy = f"id >= {BUSY_COMMENT_IDS[0]} AND issue_id <= {generator.choice([1, 3, BUSY_ISSUE_COUNT])}"
     transactions = {
         "update": update,
         "move": move,
@@ -113,14 +124,22 @@ def create_large_transaction(generator: random.Random) -> tuple[str, str]:
         "nested_savepoints": f"SAVEPOINT a; {update}; SAVEPOINT b; {move}; RELEASE b; SAVEPOINT c;"
         f" DELETE FROM comments WHERE {half}; ROLLBACK TO {generator.choice('acc')}; {small}",
         "move_parents": f"{update}; UPDATE issues SET team_id = (team_id + 1) % {TEAM_COUNT} WHERE {half}",
+        "parents": f"UPDATE issues SET team_id = (team_id + 1) % {TEAM_COUNT}, assignee_id = id % 90 WHERE {half}",
+        "parents_and_labels": f"DELETE FROM labels WHERE issue_id % 2 = 0; {move};"
+        f" INSERT INTO labels SELECT id, {number(LABEL_COUNT)} FROM issues WHERE id % 2 = 0 AND id > 20",
         "change_keys": f"UPDATE comments SET id = -1 - id WHERE {half} AND id > 0"
         " AND NOT EXISTS (SELECT FROM comments c WHERE c.id = -1 - comments.id)",
-        "replace_narrow": f"DELETE FROM comments WHERE id >= 1000000; INSERT INTO comments SELECT n,"
-        f" {number(40)} + n % 3 * 40, 1, repeat('x', 250) FROM generate_series({first_id}, {first_id + 55_000}) n",
-        "truncate": "CREATE TEMPORARY TABLE copied ON COMMIT DROP AS SELECT * FROM comments WHERE id < 1000000;"
+        "busy_update": f"UPDATE comments SET amount = (amount + 1) % 100 WHERE {busy}; SELECT pg_sleep({number(3)})",
+        "busy_bodies": f"UPDATE comments SET body = repeat('y', {number(300)}) WHERE {busy}",
+        "busy_move": f"UPDATE comments SET issue_id = (issue_id + 1) % {BUSY_ISSUE_COUNT} WHERE {busy};"
+        f" SELECT pg_sleep({number(3)}); {small}",
+        "busy_savepoint": f"UPDATE comments SET amount = amount + 1 WHERE {busy}; SAVEPOINT s;"
+        f" DELETE FROM comments WHERE {busy}; {small}; ROLLBACK TO s",
+        "busy_replace": f"DELETE FROM comments WHERE id >= {BUSY_COMMENT_IDS[0]}; {BUSY_COMMENTS}",
+        "truncate": "CREATE TEMPORARY TABLE copied ON COMMIT DROP AS SELECT * FROM comments WHERE id <> 7;"
         " TRUNCATE comments; INSERT INTO comments SELECT * FROM copied",
     }
-    return generator.choice(list(transactions.items()))
+    return generator.choice([item for item in transactions.items() if item[0].startswith(name_prefix)])
 
 
 def create_migration(generator: random.Random) -> tuple[str, str]:

@@ -97,7 +97,7 @@ def check_subscription(
 ) -> None:
     view, violations = subscription.view, recording.violations
     positions = [change.position for change in changes]
-    previous_index = None
+    previous_index: int | None = None
     for observation in subscription.observations:
         index = bisect.bisect_right(positions, observation.version[1]) - 1
         if observation.rows_json != changes[index].rows_json:
@@ -111,11 +111,13 @@ def check_subscription(
             )
             if not is_expected:
                 violations["unexpected reset"].append(f"{view}: {reason} at {observation.version} during {events}")
-        next_change: list[Change] = (
-            changes[previous_index + 1 : previous_index + 2] if previous_index is not None else []
-        )
-        previous_index = index
-        if not next_change or not (commit_time := next_change[0].acknowledgement_time):
+        first_index, previous_index = previous_index, index
+        if first_index is None:
+            continue
+        # No update is due for a change that a later commit has reverted.
+        shown_rows_json = changes[first_index].rows_json
+        first_index = max(i for i in range(first_index, index + 1) if changes[i].rows_json == shown_rows_json)
+        if first_index + 1 == len(changes) or not (commit_time := changes[first_index + 1].acknowledgement_time):
             continue
         delay_s = observation.time - commit_time
         unmarked_age_s = (observation.stale_since or observation.time) - commit_time

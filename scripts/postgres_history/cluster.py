@@ -137,7 +137,10 @@ class Cluster:
             self.supervisor = subprocess.Popen(  # noqa: ASYNC220
                 command, cwd=self.directory, env=self.environment, stdout=log, stderr=log, start_new_session=True
             )
-        await wait_until("cluster.json", lambda: asyncio.to_thread(self.read_manifest))
+        while not (self.directory / "state/cluster.json").exists():
+            if self.supervisor.poll() is not None:
+                raise RuntimeError(f"`livejoin up` has exited; see {self.directory / 'up.log'}")
+            await asyncio.sleep(0.1)
 
     async def fetch_text(self, url: str) -> str | None:
         """Returns None unless the status is 200."""

@@ -27,6 +27,8 @@ class View:
         """Returns the entries of `Model.changed_keys` without which the result is unchanged."""
         if self.query.startswith("documents"):
             return [("documents", 0), ("members", self.user_id)]
+        if self.query == "labelled":
+            return [("label", json.loads(self.params_json)["label_id"])]
         if self.query == "assigned":
             return [("assignee", self.user_id)]
         return [("team", json.loads(self.params_json)["team_id"]), ("members", self.user_id)]
@@ -46,6 +48,7 @@ class Model:
         self.issue_ids: dict[tuple[str, int], set[int]] = defaultdict(set)
         # By issue id: the count of its comments, the sum of their amounts, and that of their lengths.
         self.comment_totals: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0])
+        self.label_ids: dict[int, set[int]] = defaultdict(set)
         self.hidden_level = 0
         self.changed_keys: set[tuple[str, int]] = set()
 
@@ -83,9 +86,14 @@ class Model:
             totals = self.comment_totals[row["issue_id"]]
             for index, value in enumerate((1, row["amount"], len(row["body"]))):
                 totals[index] += sign * value
+        if table == "labels":
+            self.label_ids[row["issue_id"]] ^= {row["label_id"]}
+            self.issue_ids["label", row["label_id"]] ^= {row["issue_id"]}
+            self.changed_keys.add(("label", row["label_id"]))
         if table in ("members", "documents"):
             self.changed_keys.add((table, row.get("user_id", 0)))
         elif issue := row if table == "issues" else self.tables["issues"].get(row.get("issue_id")):
+            self.changed_keys.update(("label", label_id) for label_id in self.label_ids[issue["id"]])
             for key in (("team", issue["team_id"]), ("assignee", issue["assignee_id"])):
                 self.changed_keys.add(key)
                 if table == "issues":
@@ -121,11 +129,13 @@ class Model:
             if view.query == "documents":
                 return [[row["id"], row["team_id"], row["level"], row["content"]] for row in reversed(documents)]
             return [[row["id"], row["content"]] for row in documents if row["id"] > params["after"]][:3]
-        issues = [self.tables["issues"][key] for key in sorted(self.issue_ids[view.get_dependencies()[0]])]
+        issue_ids = [key for key in self.issue_ids[view.get_dependencies()[0]] if key in self.tables["issues"]]
+        issues = [self.tables["issues"][key] for key in sorted(issue_ids)]
         if view.query == "assigned":
             return [[issue["id"], issue["team_id"], *totals[issue["id"]][:2]] for issue in issues]
-        if view.query == "totals":
-            return [[sum(totals[issue["id"]][index] for issue in issues) for index in range(3)]]
+        if view.query in ("totals", "labelled"):
+            column_count = 3 if view.query == "totals" else 2
+            return [[sum(totals[issue["id"]][index] for issue in issues) for index in range(column_count)]]
         if view.query == "guarded":
             return [[len(issues)]] if (view.user_id, params["team_id"]) in members else None
         if view.query == "board":

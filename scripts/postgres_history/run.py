@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import pickle
 import random
 import re
 import signal
@@ -81,7 +82,7 @@ class Run:
         await self.commit_transaction(connection, self.create_small_transaction())
 
     async def write_large(self, connection: Any) -> None:
-        name, statements = application.create_large_transaction(self.generator)
+        name, statements = application.create_large_transaction(self.generator, self.options.large_prefix)
         await self.record_event(f"large {name}", self.commit_transaction(connection, statements))
 
     async def write_migration(self, connection: Any) -> None:
@@ -234,6 +235,7 @@ class Run:
                 self.read_changes: 2,
             }
             writers += [group.create_task(self.repeat_step(step, interval_s)) for step, interval_s in steps.items()]
+            writers.append(group.create_task(self.repeat_step(self.write_large, 3 * options.large_interval)))
             if options.next_binary:
                 await self.upgrade_cluster()
             writers.append(group.create_task(self.inject_faults()))
@@ -282,10 +284,14 @@ def main() -> int:
         default=NODE_FAULTS + DATABASE_FAULTS,
         choices=[*NODE_FAULTS, *DATABASE_FAULTS, "failover"],
     )
+    parser.add_argument("--large-prefix", default="", help="only the large transactions whose names start with it")
     parser.add_argument("--up-arg", action="append", default=[], help="an argument of `livejoin up`")
     parser.add_argument("--postgres-setting", action="append", default=[], help="NAME=VALUE")
     run = asyncio.run(record_history(parser.parse_args()))
-    return int(not check_recording(run.recording, run.changes_path))
+    if check_recording(run.recording, run.changes_path):
+        return 0
+    (run.options.output_directory / "recording.pickle").write_bytes(pickle.dumps(run.recording))
+    return 1
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import aiohttp
-from application import TEAM_COUNT, USER_COUNT, choose_skewed
+from application import LABEL_COUNT, TEAM_COUNT, USER_COUNT, choose_skewed
 from compact import apply_operations, decode_message, encode_base64url
 from model import View
 
@@ -82,27 +82,30 @@ def create_filter(generator: random.Random, depth: int = 0) -> Any:
     if kind == "not":
         return {kind: create_filter(generator, depth + 1)}
     if kind == "label":
-        return {kind: generator.randrange(7)}
+        return {kind: generator.randrange(LABEL_COUNT)}
     operands: dict[str, Any] = dict.fromkeys(["eq", "ne", "lt", "gte"], generator.randrange(55))
     operands |= {"in": generator.sample(range(55), 9), "is_null": generator.random() < 0.5}
     return {kind: dict([generator.choice(list(operands.items()))])}
 
 
 def create_view(generator: random.Random, user_id: int) -> View:
-    team = {"team_id": choose_skewed(generator, TEAM_COUNT)}
+    team = {"team_id": generator.choice([choose_skewed(generator, TEAM_COUNT), generator.randrange(TEAM_COUNT)])}
     fields = generator.sample(["priority", "assignee"], generator.randrange(3))
     order = [{name: generator.choice(["asc", "desc"])} for name in fields]
     params = {
         "board": team,
         "totals": team,
         "assigned": {},
+        "labelled": {"label_id": generator.randrange(LABEL_COUNT)},
         "guarded": {"team_id": (user_id * 3 + generator.randrange(4)) * 7 % TEAM_COUNT},
         "filtered": team | {"filter": create_filter(generator), "order": order},
         "documents": {},
         "documents_after": {"after": f"\\x{generator.randrange(256):08x}"},
     }
     query = generator.choice(list(params))
-    return View(query, 0 if query in ("board", "totals", "filtered") else user_id, json.dumps(params[query]))
+    return View(
+        query, 0 if query in ("board", "totals", "labelled", "filtered") else user_id, json.dumps(params[query])
+    )
 
 
 class Tab:
