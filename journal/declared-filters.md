@@ -35,3 +35,9 @@ routes are proven from left to right. Before that, a label on 20 issues took 322
 | `ilike` without a match, which both scan for | 131 | 58 |
 
 The target of 3 times PostgreSQL is missed. About 2 ms of each is the request's path through HTTP, the gateway and the engine.
+
+**Endless shapes.** One tenant sent random filter trees of up to five levels on 32 connections, about 600 per second, to one engine on three shared cores. Another tenant's deliveries
+took 83 to 87 ms at p99 and 121 ms at most, against 14 ms without them. The engine grew from 64 to 85 MiB. All 17,742 results equalled PostgreSQL's.
+
+**No indexed search.** A table of (tenant, trigram, key) needs a new kind of routing in both writers, and about 40 further log rows for each title that changes. Filters of trigrams for each
+immutable block would cost the log nothing, but a page first reads 130,000 rows through memory, which alone takes 13 ms or more. Neither was built.

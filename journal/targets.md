@@ -34,9 +34,11 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 | A first page under a declared filter | 3x | 260 to 480x | 1.4 to 100x; 4.5x for a label on 20 issues | **Missed** | [`measure_declared_filters.py`](declared-filters.md), shared | `aed2a90` |
 | A search without a match | 3x | A scan | Still a scan: 131 ms | **Missed** | The same | `aed2a90` |
 | The corpus | 50 accepted | 38 | 50, of which 7 read all partitions of a table | Met | `check_corpus.py` | `b718bee` |
+| The corpus on a running cluster | Equal to PostgreSQL | | No difference in 48,000 comparisons, with a tie-breaker added to two queries | Met | [`compare_with_postgres.py`](corpus-comparison.md) | `67f678b` |
+| A membership policy against a guard: cores; memory | 1.25x | Refused | 1.10 to 1.20x; 1.19 to 1.31x. The engines alone take 1.4 to 1.5x | Only at scale 0.025, and probably missed at the peak | [Two patches](policy-cost.md), shared | `67f678b` |
 
 **Not measured:** a cut-off engine machine; the upgrade at the peak; commits/s on 10M rows, and the source's memory at 50M; 64 and 128 engines against the release;
-scale 2; `--history-scale 10`; the disk for `corpus/bugs`; the cost of a membership policy.
+scale 2; `--history-scale 10`; the disk for `corpus/bugs`.
 
 ```sh
 livejoin bench --scale 1 --history-scale 0 --duration 50 --fault 10s:pause:engine:25s                                        # 1
@@ -124,12 +126,11 @@ Not built: wide values stored once, a cheaper normalized schema, flat growth, an
 
 ### Queries
 
-- Step 1: a shape is planned on the engine's event loop, and no test has a client with endless shapes. Several order fields use no index.
-- Step 2: a policy's truth value is no part of a view's key. The operators in a function's string body are not tested for overloads. Policies are compared with PostgreSQL, but not generated.
-  The independent test did not try row keys or deploys.
+- Step 1: a shape is planned on the engine's event loop, so [endless shapes](declared-filters.md) delay another tenant by about 0.1 s. Several order fields use no index.
+- Step 2: a policy's truth value is no part of a view's key. The operators in a function's string body are not tested for overloads. The independent test did not try row keys or deploys.
 - Step 3: tables without a primary key are refused.
-- Steps 4 and 5 are not started: no indexed search, and V4, V5 and V9 are open.
-- The corpus has not been compared with PostgreSQL on a running cluster.
+- Step 4 is not built: no indexed search, and no `@@`.
+- Step 5: `check` names them, but 7 corpus queries still read all partitions of a table, and 3 a whole key for one page.
 
 ### Apps
 
