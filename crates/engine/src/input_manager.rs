@@ -59,6 +59,11 @@ impl InputManager {
         self.loading.len()
     }
 
+    /// Returns the number of inputs that lack columns of the current application.
+    pub fn get_stale_count(&self) -> usize {
+        self.stale.len() + self.urgently_stale.len() + self.reloading.len()
+    }
+
     pub fn has_partitions(&self, partitions: &[PartitionId]) -> bool {
         self.ownership.has_partitions(partitions)
     }

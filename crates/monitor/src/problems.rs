@@ -22,11 +22,20 @@ impl Problems {
 
     /// Adds one warning that lists `names`, unless there are none.
     fn add_list(&mut self, description: &str, names: impl Iterator<Item = impl AsRef<str>>) {
+        self.add_list_with_severity(Severity::Warning, description, names);
+    }
+
+    fn add_list_with_severity(
+        &mut self,
+        severity: Severity,
+        description: &str,
+        names: impl Iterator<Item = impl AsRef<str>>,
+    ) {
         let names: Vec<_> = names.map(|name| name.as_ref().to_owned()).collect();
         let (listed, omitted) = names.split_at(names.len().min(LISTED_NAME_COUNT_MAX));
         let suffix = if omitted.is_empty() { String::new() } else { format!(" and {} more", omitted.len()) };
         if !listed.is_empty() {
-            self.add_problem(Severity::Warning, format!("{description}: {}{suffix}", listed.join(", ")));
+            self.add_problem(severity, format!("{description}: {}{suffix}", listed.join(", ")));
         }
     }
 
@@ -119,6 +128,19 @@ impl Problems {
         self.add_list("Deployed queries that do not compile", BTreeSet::from_iter(names).into_iter());
     }
 
+    /// Shows the work that remains after a deploy, in the order in which it is done.
+    fn check_builds(&mut self, reports: &Reports<'_>) {
+        let list_writers = || reports.list_samples("primary").map(|sample| &sample.report.status);
+        let tables = list_writers().flat_map(|status| &status.waiting_tables);
+        let tables = tables.map(|(name, reason)| format!("{name} ({reason})"));
+        self.add_list_with_severity(Severity::Notice, "Queries wait for tables", tables);
+        let names = BTreeSet::from_iter(list_writers().flat_map(|status| &status.incomplete_routings));
+        self.add_list_with_severity(Severity::Notice, "Building routings of tables", names.into_iter());
+        let engines = reports.list_samples("engine").filter(|sample| sample.report.status.stale_input_count > 0);
+        let engines = engines.map(|it| format!("{} ({} inputs remain)", it.name, it.report.status.stale_input_count));
+        self.add_list_with_severity(Severity::Notice, "Loading the columns of a deploy", engines);
+    }
+
     fn check_tenants(&mut self, reports: &Reports<'_>) {
         let tenants = reports.list_samples("engine").flat_map(|sample| &sample.report.status.busy_tenants);
         let names: BTreeSet<_> = tenants.filter(|it| it.busy_ms >= LAG_WARNING_MS).map(|it| &it.name).collect();
@@ -150,6 +172,7 @@ pub(crate) fn find_problems(
     problems.check_log_tags(reports);
     problems.check_frontiers(snapshot);
     problems.check_queries(reports);
+    problems.check_builds(reports);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
     problems.check_failures(&snapshot.nodes, reports, starts);

@@ -66,6 +66,12 @@ pub(crate) struct RoleStatus {
     pub directory_error: Option<String>,
     /// The names of a writer's deployed queries that do not compile.
     pub refused_queries: Vec<String>,
+    /// For each routing that a writer is building, the name of its table.
+    pub incomplete_routings: Vec<String>,
+    /// Why queries wait for a PostgreSQL source, by the name of the table.
+    pub waiting_tables: BTreeMap<String, String>,
+    /// The inputs that an engine has yet to reload with the columns of the newest deploy.
+    pub stale_input_count: u64,
     /// Why a PostgreSQL source's latest session ended.
     pub error: Option<String>,
     pub is_leader: bool,

@@ -160,6 +160,30 @@ fn name_each_refused_query_once() {
 }
 
 #[test]
+fn show_the_remaining_work_of_a_deploy_as_notices() {
+    let reports = || {
+        let source = json!({"incomplete_routings": ["comments"], "waiting_tables": {"labels": "it is being copied"}});
+        let statuses = [
+            ("primary-0", source),
+            ("primary-1", json!({"incomplete_routings": ["comments"]})),
+            ("engine-0", json!({"stale_input_count": 12})),
+            ("engine-1", json!({"stale_input_count": 0})),
+        ];
+        statuses.map(|(name, status)| (name, create_report(status, "")))
+    };
+    let mut driver = Driver::new();
+    driver.add_round(reports());
+    let problems = driver.add_round(reports()).unwrap().problems;
+    let notices = problems.iter().filter(|problem| problem.severity == Severity::Notice);
+    let expected_messages = [
+        "Queries wait for tables: labels (it is being copied)",
+        "Building routings of tables: comments",
+        "Loading the columns of a deploy: engine-0 (12 inputs remain)",
+    ];
+    assert_eq!(Vec::from_iter(notices.map(|problem| problem.message.as_str())), expected_messages);
+}
+
+#[test]
 fn name_each_tenant_that_stays_above_its_share_once() {
     let tenants = json!([{"name": "team_id=7", "busy_ms": 1500}, {"name": "team_id=8", "busy_ms": 500}]);
     let reports = || ["engine-0", "engine-1"].map(|name| (name, create_report(json!({"busy_tenants": tenants}), "")));

@@ -239,6 +239,11 @@ impl WriterNode {
         let row_counts: serde_json::Map<_, _> =
             tables.map(|table| (table.name.clone(), store.get_row_count(table.id).into())).collect();
         let refused_queries = self.replica.get_application().into_iter().flat_map(|it| it.list_refused_queries());
+        let schema = self.replica.get_application().map(|it| it.get_schema());
+        let incomplete_routings = schema.into_iter().flat_map(|schema| {
+            let routings = schema.routings.iter().filter(|it| it.needs_backfill() && !it.is_retired());
+            routings.filter_map(|routing| Some(&schema.get_table(routing.route.table)?.name))
+        });
         json!({
             "state": match (self.is_active, self.writer.get_epoch()) {
                 (true, _) => active_state,
@@ -250,6 +255,7 @@ impl WriterNode {
             "unloaded_stream_count": self.replica.get_unloaded_stream_count(),
             "row_counts": row_counts,
             "refused_queries": Vec::from_iter(refused_queries.map(|query| &query.name)),
+            "incomplete_routings": Vec::from_iter(incomplete_routings),
             "row_store_bytes": store.count_allocated_bytes(),
         })
     }
