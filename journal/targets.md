@@ -103,7 +103,7 @@ An independent review found two small losses of coverage in the adapted history:
 
 ### Upgrade
 
-- Step 4 is not built: no progress, and no refusal without room. O1, N522, N761 and N780 are open.
+- Of step 4, `status` shows the remaining work, and N780 is fixed. There is no refusal without room. O1, N522 and N761 are open.
 - An engine is ready before it has standbys. The simulation's tabs follow no routes.
 - Row keys follow the plan, which the cluster version pins, so an added parameter changes them. Fingerprints have 64 bits.
 - The golden files omit Raft's messages and the writers' system rows. The release must set `RELEASED_VERSION` in `crates/test-goldens`.

@@ -14,9 +14,25 @@ the views, it can abort too.
 **Failed attempts.** A quarter of the load's queue under memory pressure: two of five runs still aborted. A 64th of it, so that one thread sorts at a time: resident memory
 then grew by only 8 MiB, but the mappings by 29 MiB, and three of three runs aborted. Neither change was kept.
 
-**State.** Open. The pressure would have to follow the mappings, but those grow by whole arenas of 128 MiB or more long before their memory is used. A `--memory-bytes-max`
-of at most three quarters of `RLIMIT_DATA` leaves the observed margin.
+**Repeated** after the pool was limited to 70% of the budget. Each team had 25,000 rows of 500 bytes and two views of an aggregate over a join. Teams were added until the
+pool was nearly full, and a deploy then read a further column. These are single runs of a development build on a shared machine, in MiB.
 
-The pool has since been limited to 70% of the budget, and the load's queue shrinks with its free bytes. The case has not been repeated on real processes.
+| Budget | `RLIMIT_DATA` | Pool | Before the fix | Pool | After |
+| --- | --- | --- | --- | --- | --- |
+| 512, then 384 | 512 | 358 | Both engines abort | 154 | No abort in 2 runs; 450 mapped |
+| 1,024, then 768 | 1,024 | 717 | Both engines abort | 384 | No abort in 2 runs; 811 mapped |
+| 512 | none, or 1,024 | 358 | 570 to 664 resident | 205 | 444 to 505 resident, in 3 runs |
+| 1,024 | none | 717 | 959 resident | 640 | 931 resident |
+| 2,048 | none | 1,434 | 1,693 resident | the same | |
 
-**Test.** `shorten_the_load_queue_while_memory_is_low` in `crates/engine` shows only the queue, not the abort.
+So there was a second cause, which a container's limit would meet too: most of the overhead is fixed. Resident memory peaked at about 230 MiB plus 1.3 times the live bytes,
+and 30% of a small budget does not cover that. With `MIMALLOC_PURGE_DELAY=0` and purges of 64 KiB, the peak at a budget of 512 fell from 641 to 505 MiB, but the mappings did
+not, and that gives up huge pages.
+
+**Fix.** An engine's pool leaves 384 MiB of its budget, but has at least 40% of it. Budgets from 1.25 GiB on are unchanged. Any budget is at most three quarters of `RLIMIT_DATA`.
+
+**Cost.** A small engine holds fewer views. A reload in a full pool ends the largest lanes with `unavailable`. The writer could not refuse that deploy: it knows neither the
+engines' pools nor the size of their views after the reload.
+
+**Test.** `subtract_the_overhead_only_from_a_small_budget` in `crates/cluster` and `keep_any_budget_below_the_limit_on_mappings` in `crates/runtime` check the two rules.
+The margin on real processes is too narrow for a test that never fails by chance.

@@ -343,7 +343,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N952 | fixed | [a restore during the upgrade confirms a lost commit above the anchor](N952-restore-during-the-upgrade.md) |
 | N953 | fixed | [a probe without a response causes handovers](N953-probe-causes-handovers.md) |
 | N954 | fixed | [a return from a complete disk copy reports common commits as rewound](N954-return-from-a-disk-copy.md) |
-| N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
+| N780 | fixed | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
 | N524 | fixed | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |

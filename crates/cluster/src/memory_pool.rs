@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// The share of the budget that the pool has. The rest covers fragmentation, code and stacks.
-const CAPACITY_PERCENT: usize = 70;
+const CAPACITY_PERCENT_MAX: usize = 70;
+/// Applies to a budget that is small beside the process's fixed overhead.
+const CAPACITY_PERCENT_MIN: usize = 40;
 
 /// A cache or a queue holds at most one part in this many of the free bytes, so that any number of them leave some free.
 const BUFFER_DIVISOR: usize = 6;
@@ -56,7 +58,18 @@ impl Default for MemoryPool {
 impl MemoryPool {
     /// `get_allocated_bytes` returns the live bytes of the process, and must take constant time.
     pub fn new(budget_bytes: usize, get_allocated_bytes: fn() -> usize) -> Self {
-        let capacity_bytes = budget_bytes / 100 * CAPACITY_PERCENT;
+        Self::create_with_overhead(budget_bytes, 0, get_allocated_bytes)
+    }
+
+    /// As `new`, for a process whose memory exceeds its live bytes by up to `overhead_bytes` even with a small budget.
+    pub fn create_with_overhead(
+        budget_bytes: usize,
+        overhead_bytes: usize,
+        get_allocated_bytes: fn() -> usize,
+    ) -> Self {
+        let [bytes_min, bytes_max] =
+            [CAPACITY_PERCENT_MIN, CAPACITY_PERCENT_MAX].map(|percent| budget_bytes / 100 * percent);
+        let capacity_bytes = budget_bytes.saturating_sub(overhead_bytes).clamp(bytes_min, bytes_max);
         Self { capacity_bytes, get_allocated_bytes, reserved_bytes: Arc::default() }
     }
 
@@ -147,6 +160,13 @@ mod tests {
         assert_eq!(admitted, [Some(Cache), Some(FirstResult), Some(Resume), Some(Update), None, Some(Cache)]);
         drop(reservation);
         assert_eq!((find_lowest_admitted(), pool.get_used_bytes()), (Some(Standby), 400_000));
+    }
+
+    #[test]
+    fn subtract_the_overhead_only_from_a_small_budget() {
+        let get_capacity =
+            |budget_bytes| MemoryPool::create_with_overhead(budget_bytes, 384, || 0).get_capacity_bytes();
+        assert_eq!([300, 500, 1000, 2000].map(get_capacity), [120, 200, 616, 1400]);
     }
 
     #[test]

@@ -29,6 +29,10 @@ const STORE_DIRECTORY_NAME: &str = "rows";
 /// Up to 8 threads of the store each take about 4 times the bytes that they sort.
 const SORT_MEMORY_FACTOR: usize = 8 * 4;
 
+/// While a deploy reloads inputs, resident memory exceeds the live bytes by about this much, even with a small budget: each
+/// thread has its own pages, and freed memory returns late (journal/bugs/N780-reload-beside-large-views.md).
+const MEMORY_OVERHEAD_BYTES: usize = 384 << 20;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct EngineOptions {
     /// Directory for the engine's copy of the rows, which is only a cache; by default in the temporary directory
@@ -68,7 +72,7 @@ pub struct EngineOptions {
 pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let (mut registry, metrics) = (Registry::default(), EngineMetrics::default());
     metrics.register(&mut registry);
-    let memory_pool = options.memory.create_pool()?;
+    let memory_pool = options.memory.create_pool(MEMORY_OVERHEAD_BYTES)?;
     let buffer_bytes_max = memory_pool.limit_buffer_bytes(usize::MAX);
     let limit_bytes = |size: ByteSize| buffer_bytes_max.min(size.as_u64() as usize);
     let config = EngineConfig {

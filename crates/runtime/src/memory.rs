@@ -14,9 +14,15 @@ pub struct MemoryOptions {
 }
 
 impl MemoryOptions {
-    pub fn create_pool(self) -> anyhow::Result<MemoryPool> {
+    /// See [`MemoryPool::create_with_overhead`].
+    pub fn create_pool(self, overhead_bytes: usize) -> anyhow::Result<MemoryPool> {
         let bytes = self.memory_bytes_max.map_or_else(read_memory_limit, |size| Ok(size.as_u64()))?;
-        Ok(MemoryPool::new(usize::try_from(bytes)?, livejoin_allocator::get_allocated_bytes))
+        let bytes = limit_budget(bytes, getrlimit(Resource::Data).current);
+        Ok(MemoryPool::create_with_overhead(
+            usize::try_from(bytes)?,
+            overhead_bytes,
+            livejoin_allocator::get_allocated_bytes,
+        ))
     }
 }
 
@@ -25,8 +31,13 @@ fn read_memory_limit() -> anyhow::Result<u64> {
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
     let process = system.process(pid).context("cannot read the memory limit; pass --memory-bytes-max")?;
-    let resident_bytes_max = process.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    Ok(getrlimit(Resource::Data).current.map_or(resident_bytes_max, |bytes| bytes.min(resident_bytes_max)))
+    Ok(process.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory))
+}
+
+/// The budget is for resident memory, but `RLIMIT_DATA` also counts stacks, the untouched parts of the allocator's pages, and
+/// freed memory. A quarter of it is left for those (journal/bugs/N780-reload-beside-large-views.md).
+fn limit_budget(budget_bytes: u64, mapped_bytes_max: Option<u64>) -> u64 {
+    mapped_bytes_max.map_or(budget_bytes, |bytes| budget_bytes.min(bytes / 4 * 3))
 }
 
 #[cfg(test)]
@@ -35,8 +46,14 @@ mod tests {
     use crate::metrics::read_resident_bytes;
 
     #[test]
+    fn keep_any_budget_below_the_limit_on_mappings() {
+        let budgets = [None, Some(2048), Some(1024)].map(|mapped_bytes_max| limit_budget(1024, mapped_bytes_max));
+        assert_eq!(budgets, [1024, 1024, 768]);
+    }
+
+    #[test]
     fn read_a_limit_above_the_resident_memory() {
-        let pool = MemoryOptions { memory_bytes_max: None }.create_pool().unwrap();
+        let pool = MemoryOptions { memory_bytes_max: None }.create_pool(0).unwrap();
         assert!(pool.get_capacity_bytes() > read_resident_bytes().unwrap_or(0) as usize);
     }
 }

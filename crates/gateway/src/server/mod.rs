@@ -100,7 +100,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
 
     let mut registry = Registry::default();
     let metrics = GatewayMetrics::register(&mut registry);
-    let memory_pool = options.memory.create_pool()?;
+    let memory_pool = options.memory.create_pool(0)?;
     let config = options.config.fit_buffers(&memory_pool);
     let transport = SocketTransport::default();
     let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
