@@ -709,6 +709,7 @@ impl TableCopy {
 pub(super) fn prefetch_changes<'a>(replica: &WriterReplica, changes: impl Iterator<Item = UpcomingChange<'a>> + Clone) {
     let accesses = changes.clone().map(|it| RowAccess { table: it.table, key: it.key, insert_partition: None });
     replica.get_store().prefetch_rows(accesses);
+    replica.get_store().prepare_inserts(changes.clone().filter_map(|it| Some((it.table, it.inserted_row?))));
     replica.get_router().prefetch_lookups(replica.get_store(), changes);
 }
 

@@ -175,6 +175,14 @@ impl RowStore {
         prefetches.iter_mut().for_each(Prefetch::request_entry);
     }
 
+    /// Compresses `rows` on several threads, if they are about to be inserted on disk. It has no other effect.
+    pub fn prepare_inserts<'a>(&self, rows: impl Iterator<Item = (TableId, &'a [u8])>) {
+        let Some(file) = self.get_file() else { return };
+        let rows = rows.filter(|(_, row)| row.len() <= file.get_config().block_bytes);
+        let rows = rows.filter_map(|(table, row)| Some((self.tables.get(&table)?.get_disk_rows()?, row)));
+        file.compress_rows(&Vec::from_iter(rows), &self.codec);
+    }
+
     /// Returns a good number of accesses for one call of `prefetch_rows`. It is a multiple of `PREFETCH_ROW_COUNT`.
     pub fn get_prefetch_row_count(&self) -> usize {
         if self.get_file().is_some() { Self::DISK_PREFETCH_ROW_COUNT } else { Self::PREFETCH_ROW_COUNT }
@@ -297,7 +305,10 @@ fn write_change(
     compressed_row: Option<&[u8]>,
 ) {
     let new_row = row.filter(|_| location.is_none() && compressed_row.is_none());
-    let computed = new_row.and_then(|row| codec.compress_row(stream.table, row));
+    let computed = new_row.and_then(|row| {
+        let prepared_row = table.get_disk_rows().and_then(|rows| rows.find_compressed_row(row));
+        prepared_row.or_else(|| codec.compress_row(stream.table, row))
+    });
     let entry = row.map(|row| create_entry(key, row, compressed_row.or(computed.as_deref())));
     table.write_row(codec, RowWrite { partition: stream.partition, position, hash, location, entry, row });
     if let Some(row) = new_row.filter(|_| computed.is_none())

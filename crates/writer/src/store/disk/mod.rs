@@ -22,6 +22,7 @@ use livejoin_disk::{DirectoryConfig, DirectoryDisk, Disk, LaneConfig};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::block_file::{BlockFile, BlockId};
 use self::cache::{CacheKey, Caches, OwnerId};
@@ -146,7 +147,7 @@ impl RowFile {
         self.lock_caches().count_allocated_bytes() + self.get_blocks().count_allocated_bytes()
     }
 
-    fn get_config(&self) -> &RowFileConfig {
+    pub(super) fn get_config(&self) -> &RowFileConfig {
         &self.0.config
     }
 
@@ -182,6 +183,8 @@ pub(super) struct DiskRows {
     table: TableId,
     file: RowFile,
     owner: OwnerId,
+    /// Of the cached results of `RowFile::compress_rows`.
+    compression_owner: OwnerId,
     index: RowSet,
     entries: EntryLog,
 }
@@ -191,6 +194,7 @@ impl DiskRows {
         Self {
             table,
             owner: file.allocate_owner(),
+            compression_owner: file.allocate_owner(),
             index: RowSet::new(file.clone()),
             entries: EntryLog::new(file.clone()),
             file,
@@ -221,6 +225,17 @@ impl DiskRows {
 
     fn get_cache_key(&self, id: RowId) -> CacheKey {
         CacheKey(self.owner, id.0)
+    }
+
+    fn get_compression_key(&self, row: &[u8]) -> CacheKey {
+        CacheKey(self.compression_owner, xxh3_64(row) as u32)
+    }
+
+    /// Returns the result of `RowFile::compress_rows` for `row`, if the cache still has it.
+    pub fn find_compressed_row(&self, row: &[u8]) -> Option<Vec<u8>> {
+        let caches = self.file.lock_caches();
+        let entry = Entry::decode_from(caches.entries.get_bytes(self.get_compression_key(row))?);
+        (entry.key == row).then(|| entry.row.to_vec())
     }
 
     /// Passes the entry at `location` to `convert`, which must not access the file. A prefetched entry is uncompressed.

@@ -115,6 +115,36 @@ impl RowFile {
         insert_batches(&mut caches.entries, slices.iter().map(|(batch, _)| batch));
     }
 
+    /// Caches the compressed forms of `rows`, each as an entry whose key is the row.
+    pub(in crate::store) fn compress_rows(&self, rows: &[(&DiskRows, &[u8])], codec: &RowCodec) {
+        let slices = self.0.readers.map_slices(rows, |rows| {
+            let compress_row = |&(table, row): &(&DiskRows, &[u8])| {
+                Some((table.get_compression_key(row), codec.compress_row(table.table, row)?))
+            };
+            let (mut keys, mut bytes) = (Vec::with_capacity(rows.len()), Vec::new());
+            for row in rows {
+                keys.push(compress_row(row).map(|(key, compressed_row)| {
+                    bytes.extend_from_slice(&compressed_row);
+                    (key, compressed_row.len())
+                }));
+            }
+            (keys, bytes)
+        });
+        let mut caches = self.lock_caches();
+        for (keys, bytes) in &slices {
+            prefetch_memory(bytes);
+            keys.iter().flatten().for_each(|(key, _)| caches.entries.ranges.prefetch_slot(*key));
+        }
+        let mut rows = rows.iter();
+        for (keys, bytes) in &slices {
+            let mut bytes = &bytes[..];
+            for ((key, length), (_, row)) in keys.iter().zip(rows.by_ref()).filter_map(|(it, row)| it.zip(Some(row))) {
+                let compressed_row = bytes.split_off(..length).expect("the slice has the row");
+                caches.entries.insert_entry(key, Entry { key: row, row: compressed_row, is_compressed: true });
+            }
+        }
+    }
+
     /// Requires that the rows exist.
     pub(in crate::store) fn load_entries(&self, mut rows: Vec<(&DiskRows, RowId)>, codec: &RowCodec) {
         let (mut caches, blocks) = (self.lock_caches(), self.get_blocks());
