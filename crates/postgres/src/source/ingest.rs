@@ -8,7 +8,9 @@ use livejoin_cluster::Environment;
 use livejoin_data::{Schema, WaitingStreams};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
-use livejoin_writer::{LogWriter, MutationId, MutationIds, UpstreamProgress, WritePressure, WriterReplica};
+use livejoin_writer::{
+    LogWriter, MutationId, MutationIds, UpstreamProgress, WritePressure, WriterReplica, prefetch_memory,
+};
 use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,10 +47,10 @@ const BATCH_OUTPUT_BYTES_MAX: usize = 8 << 20;
 const FETCH_ROW_COUNT_MAX: usize = 20_000;
 
 /// The rows of more events would leave the core's cache before their turn.
-const PREFETCH_EVENT_COUNT_MAX: usize = 512;
+const PREFETCH_EVENT_COUNT_MAX: usize = 1024;
 
 /// A slice of a large transaction has as many rows as this number of prefetches.
-const SLICE_PREFETCH_COUNT: usize = 8;
+const SLICE_PREFETCH_COUNT: usize = 4;
 
 /// Another thread has written the rows of the events, so each is requested this far ahead.
 const PREFETCH_DISTANCE_EVENT_COUNT: usize = 4;
@@ -532,6 +534,8 @@ impl Ingest<'_> {
             self.active.prefetch_size.record_step(self.environment.get_time() - started_at);
         }
         batch.cached_event_count -= 1;
+        let distant_events = batch.events.as_slice().get(2 * PREFETCH_DISTANCE_EVENT_COUNT..).unwrap_or_default();
+        prefetch_memory(&distant_events[..distant_events.len().min(1)]);
         if let Some(Ok(Event::Change(_, Change::Row(change)))) =
             batch.events.as_slice().get(PREFETCH_DISTANCE_EVENT_COUNT)
         {
@@ -618,13 +622,16 @@ impl Ingest<'_> {
             self.active.origin.history.server_start_us = self.active.server_start_us;
             self.active.is_origin_changed = true;
         }
-        let slice_row_count = if self.has_background_capacity() {
+        let stream = self.active.get_stream_mut();
+        // Otherwise a source that is behind would receive large transactions faster than it applies them.
+        let is_slice_due = std::mem::take(&mut stream.is_slice_due) || stream.tables.has_queued_large_transactions();
+        let slice_row_count = if is_slice_due && self.has_background_capacity() {
             SLICE_PREFETCH_COUNT * self.active.prefetch_size.get_size()
         } else {
             0
         };
-        let Stream { tables, is_slice_due, .. } = self.active.get_stream_mut();
-        tables.prepare_commit(self.replica, &commit, if std::mem::take(is_slice_due) { slice_row_count } else { 0 });
+        let tables = &mut self.active.get_stream_mut().tables;
+        tables.prepare_commit(self.replica, &commit, slice_row_count);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
             self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
         }

@@ -442,6 +442,11 @@ impl Tables {
         }
     }
 
+    /// Returns whether a table has the unapplied writes of more than one transaction.
+    pub fn has_queued_large_transactions(&self) -> bool {
+        self.copies.iter().any(|copy| copy.list_unapplied_footprints().nth(1).is_some())
+    }
+
     fn prepare_large_writes(&mut self, replica: &WriterReplica, xid: u32, slice_row_count: usize) {
         for copy in &mut self.copies {
             self.is_deploy_due |= copy.prepare_large_writes(replica, xid, slice_row_count);
