@@ -202,3 +202,24 @@ fn keep_the_values_that_an_open_transaction_writes_to_columns_that_it_has_widene
     let lsn = script.commit_transaction("DELETE FROM items WHERE id = 2");
     script.wait_until_settled(lsn);
 }
+
+#[test]
+fn apply_the_large_transactions_of_a_backlog_as_they_arrive() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text)";
+    let arguments = ["--primary-arg=--transaction-bytes-max=1024"];
+    let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count FROM items", &arguments);
+    let source = script.cluster.wait_for_source("streaming");
+    pause_process(&source);
+    for index in 0..10 {
+        script.commit_transaction(&format!("INSERT INTO items SELECT {index} * 30 + generate_series(1, 30)"));
+        (0..4).for_each(|_| _ = script.commit_transaction("UPDATE items SET team_id = 1 WHERE id = 1"));
+    }
+    send_signal(&source, Signal::CONT);
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (0)");
+    script.wait_until_settled(lsn);
+    let log = script.check_results().1.read_file("up.log");
+    let entries = log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+    // The table has one stream, so this is the number of unapplied transactions.
+    let count_max = entries.filter_map(|entry| entry["waiting_stream_count"].as_u64()).max();
+    assert!(matches!(count_max, Some(1..=3)), "{count_max:?}");
+}
