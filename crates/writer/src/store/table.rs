@@ -21,7 +21,7 @@ pub(crate) enum Medium {
 
 enum Rows {
     Memory(MemoryRows),
-    Disk(DiskRows),
+    Disk(Box<DiskRows>),
 }
 
 /// Sets or removes the row of one key.
@@ -49,7 +49,7 @@ impl TableStore {
     pub fn new(id: TableId, seed: u64, medium: Medium) -> Self {
         let rows = match medium {
             Medium::Memory(slab_source) => Rows::Memory(MemoryRows::new(slab_source)),
-            Medium::Disk(file) => Rows::Disk(DiskRows::new(id, file)),
+            Medium::Disk(file) => Rows::Disk(DiskRows::new(id, file).into()),
         };
         Self { id, seed, slots: Slots::default(), rows, sample: Sample::default(), child_indexes: Vec::new() }
     }
@@ -161,7 +161,7 @@ impl TableStore {
             && self.slots.find_page(partition, 0).is_some()
             && self.slots.has_only_partition(partition)
         {
-            self.rows = Rows::Disk(DiskRows::new(self.id, rows.get_file().clone()));
+            self.rows = Rows::Disk(DiskRows::new(self.id, rows.get_file().clone()).into());
             self.slots.free_all_slots();
             std::mem::take(&mut self.child_indexes).into_iter().for_each(|index| self.add_child_index(index.columns));
         }
