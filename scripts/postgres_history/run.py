@@ -84,6 +84,7 @@ class Run:
     async def write_large(self, connection: Any) -> None:
         name, statements = application.create_large_transaction(self.generator, self.options.large_prefix)
         await self.record_event(f"large {name}", self.commit_transaction(connection, statements))
+        self.recording.counts["finished large transactions"] += 1
 
     async def write_migration(self, connection: Any) -> None:
         name, statements = application.create_migration(self.generator)
@@ -164,7 +165,11 @@ class Run:
             await self.record_event(fault, wait_until("the slot is dropped", self.drop_slot))
         elif fault == "failover":
             await self.database.create_standby()
-            await wait_until("the slots are synchronized", self.database.has_synchronized_slots)
+            while not await self.database.has_synchronized_slots():
+                # A new standby synchronizes a slot only while that slot advances.
+                if not self.is_writing:
+                    return
+                await asyncio.sleep(0.2)
             await asyncio.sleep(self.generator.uniform(0, 5))
             await self.record_event(fault, self.database.promote_standby())
 
