@@ -6,6 +6,62 @@ Each role has its own fault tests, and the benchmark checks results with a model
 together with the code, and ran on one machine, where nothing is partitioned and no unsynced write is lost. The guarantees in
 [docs/reference/guarantees.md](../docs/reference/guarantees.md) needed a check that shares none of their assumptions.
 
+## The check of the release after `0a24ba4`
+
+A model that wrote none of the service did this check. [The later sections](#design) have the earlier ones. All runs used development builds, on a machine with two or more
+runnable threads per core, so they show exactness well and time limits poorly.
+
+### A record on PostgreSQL
+
+`livejoin-history` and the outside `random_history.py` drive only the simulated primary, in JSON. `livejoin bench` runs on PostgreSQL, but its transactions are small, and it has no policy.
+So [`scripts/postgres_history`](../scripts/postgres_history) is new. Three oracles were considered, and only the last was built:
+
+| Oracle | Outcome |
+| --- | --- |
+| Serialize the writers, and query after each commit | No large transaction would be open beside small ones |
+| An audit table that triggers fill | It has no order of commits, and the triggers change what PostgreSQL streams |
+| A second slot with `test_decoding`, replayed in a model | Each commit has its end LSN, which is livejoin's position. The slot survives a failover. At the end, the model's results are compared with PostgreSQL's own, under `SET ROLE` |
+
+Its tabs decode the compact protocol from the documentation alone. A transaction with DDL also writes a row that tells the model about it, so a changed policy or a rewritten column is checked at its exact commit.
+
+### The mechanisms that had no independent test
+
+These runs were at `67f678b` and `8fca519`, on PostgreSQL 18, for 60 to 110 s each. None had a wrong result at any version.
+
+| Mechanism | What ran beside the small commits |
+| --- | --- |
+| Large transactions | 134, of 17 kinds, some of them aborted by a fault: nested and rolled-back savepoints, moves between partitions, changed keys, moves of parents, a routing with referrers, `TRUNCATE`, two at once. Thresholds of 40 kB to 64 MiB. Sources were killed and paused, PostgreSQL crashed, and one run streamed every transaction |
+| The parallel copy | Every first snapshot, and 6 reloads after a dropped slot, of a table with 120,000 or 180,000 rows |
+| Failover on a synchronized slot | 2 promotions, one during a table's copy. Neither caused a reload |
+| The budget of catalog checks | 15 changes of a policy and 10 rewrites of a column |
+| Shedding and admission | Engines with 64 MiB that ran for 2% of the time: 261 dropped standbys, and 29 subscriptions refused with `unavailable` |
+| `bytea` | As a key, an order, a parameter and a value in TOAST, under a policy |
+| Declared filters | Random trees of `and`, `or`, `not`, conditions and NULL comparisons, with up to two order fields |
+
+| Find | State |
+| --- | --- |
+| With a policy that has a subquery, or a view, a snapshot discarded the other tables, and copied them again beside the stream. Reading such a definition locks the tables that it names, and `check_copied_tables` took those locks for a copy of the wrong table | Fixed with a savepoint. `keep_the_snapshot_of_every_table_although_reading_a_policy_or_a_view_locks_others` counted 4 copies instead of 1 without it |
+| A source that was behind received large transactions faster than it applied them, since only the first commit of a batch carried a slice. Subscriptions waited 114 s, until the writes stopped | Fixed in `101b3bc` |
+| A source that fails during the slices copies the table, which resets its subscriptions, although "a crash causes no reset" | Now a known gap of the guarantees |
+| The new checker reported old rows without `stale` once | It had counted a change that a later commit reverted, for which no update is due. It now counts from the last change that still holds |
+
+### Stored data and old clients
+
+Binaries of `76a3214` and `0a24ba4` wrote each case, once with a clean stop and once with SIGKILL to all nodes.
+
+| Case | Checked | Result |
+| --- | --- | --- |
+| A log with 29,000 result rows of ten types, deletes, moves and a rewind | Every row, before and after a deploy and a second restart; a retried idempotency key gets its first version | Whole |
+| A backup of that log | Restored on three empty log servers: every row, the key, and a further commit | Whole |
+| A PostgreSQL checkpoint, with commits just before the stop and while no source ran | 40 subscriptions that resume across the upgrade equal PostgreSQL | Continued with no reload or copy, and one `query_changed` reset each, as the changelog says |
+| The README's tutorial of `0a24ba4`, with its client, in Chromium | Its commands as printed, on other ports; `tsc`; the page changes after the commit | Works with no change |
+| That client's `cluster.test.ts` | | 8 of 8 pass |
+
+### A changed test
+
+`21af2a7` paced the commits of `free_a_few_large_values_that_updates_have_cleared`. It is as strict as before: the decision that it tests, `is_merge_due`, depends on no clock. With
+`may_have_shrunk` planted as false, the paced test still fails, with 11.4 MB against its limit of 5 MiB.
+
 ## Design
 
 These choices are reasoning; no alternative was built.
