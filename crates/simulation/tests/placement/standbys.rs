@@ -10,7 +10,7 @@ use crate::list_view_counts;
 const SECOND: Duration = Duration::from_secs(1);
 const RECORD_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Two engines and one partition. Tab `i` shows the issue counts and the users of team `i`.
+/// Two engines and one partition. Tab `i` shows the issue counts and the users of team `i`, and the scores of all teams.
 struct Scenario {
     simulation: Simulation,
     serving_engine: usize,
@@ -28,7 +28,11 @@ impl Scenario {
         };
         let mut simulation = Simulation::new(config, 1);
         for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
-            tab.subscribe([Query::IssueCounts, Query::Roster].map(|query| View { query, team_id, user_id: 0 }));
+            tab.subscribe([Query::IssueCounts, Query::Roster, Query::TeamScores].map(|query| View {
+                query,
+                team_id,
+                user_id: 0,
+            }));
         }
         simulation.wait_until_ready();
         simulation.run_for(5 * SECOND);
@@ -37,7 +41,7 @@ impl Scenario {
         );
         engines.sort_unstable();
         let scenario = Self { simulation, serving_engine: engines[1].1, standby_engine: engines[0].1 };
-        assert_eq!(scenario.get_standby_count(), 2 * scenario.simulation.tabs.len());
+        assert_eq!(scenario.get_standby_count(), 2 * scenario.simulation.tabs.len() + 1);
         scenario
     }
 
@@ -49,12 +53,15 @@ impl Scenario {
         let Self { simulation, .. } = self;
         simulation.writers.add_transaction(&mut simulation.history, operations.into_iter().collect());
         simulation.run_for(RECORD_INTERVAL);
+        simulation
+            .run_until_satisfied(|it| (it.writers.get_pending_count() > 0).then(|| "the commit is pending".to_owned()));
     }
 
     /// Changes the counts of team 0 and restores them, so that the checksums before and after are equal. Between the two
-    /// records is a change of its users.
+    /// records is a change of its users. The first also changes the scores, so that the tab gets a message at that version.
     fn commit_reverted_change(&mut self) {
-        self.commit_record([create_issue(1, 0)]);
+        let comment_values = [(Column::TeamId, 0), (Column::IssueId, -1), (Column::Score, 1)];
+        self.commit_record([create_issue(1, 0), Operation::create_insert(Table::Comments, -1, &comment_values)]);
         self.commit_record([Operation::create_insert(Table::Users, -1, &[(Column::TeamId, 0), (Column::Name, 1)])]);
         self.commit_record([Operation::create_delete(Table::Issues, -1)]);
     }
