@@ -43,7 +43,10 @@ impl Dataflow {
     /// Ends the standbys in a tenant's busy lane if they delay its other views. They return in a lane of their own.
     pub(super) fn separate_standbys(&mut self, slot: Slot, sink: &mut Sink<'_>) {
         let instance = &mut self.instances[slot as usize];
-        if instance.is_trailing() || !instance.is_applying_records() || !self.lanes.can_reserve_lane(instance.plan) {
+        if instance.is_trailing(&self.resources)
+            || !instance.is_applying_records()
+            || !self.lanes.can_reserve_lane(instance.plan)
+        {
             return;
         }
         instance.usage.is_for_standbys = false;

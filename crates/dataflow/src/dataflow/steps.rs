@@ -19,6 +19,9 @@ const QUANTUM: usize = 2048;
 /// Freeing a row is this many times cheaper than processing one.
 const FREED_ROWS_PER_FUEL: usize = 8;
 
+/// From this many views on, a tenant with half of a shared lane gets a lane of its own.
+const LARGE_LANE_VIEW_COUNT_MIN: usize = 128;
+
 /// Standbys get one part in this many of a step, which is the time that they add to a delivery.
 const STANDBY_FUEL_DIVISOR: usize = 8;
 
@@ -225,9 +228,7 @@ impl Dataflow {
         if let Some(tenant) = instance.views.get_sole_tenant() {
             // Reserving the lane loses no work. The views of other tenants then enter a new shared lane.
             if is_review_due && self.lanes.can_reserve_lane(instance.plan) {
-                instance.usage.owner = Some(tenant.clone());
-                instance.usage.is_for_standbys = instance.views.has_only_standbys();
-                instance.circuit.bindings.stop_metering();
+                instance.reserve_lane(tenant.clone());
             }
             return true;
         }
@@ -239,7 +240,7 @@ impl Dataflow {
             return true;
         };
         let ends_live_views = work.of_live_views >= work_min;
-        if ends_live_views && (self.is_congested || instance.is_trailing()) {
+        if ends_live_views && (self.is_congested || instance.is_trailing(&self.resources)) {
             return true;
         }
         self.move_tenant(slot, &tenant, ends_live_views, sink);
@@ -248,6 +249,21 @@ impl Dataflow {
             self.remove_instances(vec![slot as usize]);
         }
         has_views
+    }
+
+    /// Gives `tenant` a lane for its further views if it has many in the shared lane `slot`. A move would end them all.
+    pub(super) fn separate_large_tenant(&mut self, slot: Slot, tenant: &Tenant) {
+        let instance = &mut self.instances[slot as usize];
+        let view_count = instance.views.get_count();
+        let is_review_due = view_count >= LARGE_LANE_VIEW_COUNT_MIN && view_count.is_power_of_two();
+        if !is_review_due || instance.usage.owner.is_some() || !self.lanes.can_reserve_lane(instance.plan) {
+            return;
+        }
+        match instance.views.list_tenant_views(tenant).len() {
+            count if count == view_count => instance.reserve_lane(tenant.clone()),
+            count if count >= view_count / 2 => self.lanes.expel_tenant(instance.plan, tenant.clone()),
+            _ => {}
+        }
     }
 
     /// Restarts the hydrations of `tenant` in another lane. A live view cannot move, since its consumers know its lane,

@@ -110,6 +110,12 @@ impl Instance {
         self.usage.owner.as_ref().or(self.views.get_sole_tenant())
     }
 
+    pub fn reserve_lane(&mut self, owner: Tenant) {
+        self.usage.owner = Some(owner);
+        self.usage.is_for_standbys = self.views.has_only_standbys();
+        self.circuit.bindings.stop_metering();
+    }
+
     pub fn add_busy_work(&mut self, work: usize) {
         self.usage.busy_work += work;
         if self.views.has_unfinished_views() {

@@ -50,9 +50,12 @@ impl Instance {
         }
     }
 
-    /// Returns whether the instance applies records that it has deferred or will defer, so that its work is no sign of a delay.
-    pub fn is_trailing(&self) -> bool {
-        self.views.has_only_standbys() || self.is_catching_up()
+    /// Returns whether the instance has only standbys, or was promoted so recently that it may still work off their records,
+    /// and further promotions may follow. Its work is then no reason to change its lanes.
+    pub fn is_trailing(&self, resources: &Resources) -> bool {
+        self.views.has_only_standbys()
+            || self.is_catching_up()
+            || self.catch_up.promotion_version > Some(resources.standby_version)
     }
 
     pub fn is_applying_records(&self) -> bool {
