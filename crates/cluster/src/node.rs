@@ -60,6 +60,11 @@ pub trait Environment {
         None
     }
 
+    /// Returns whether more bytes have arrived on `link` than one round reads, so that this node, not its peer, is behind.
+    fn has_unread_input(&self, _link: LinkId) -> bool {
+        false
+    }
+
     /// Returns whether `get_partial_receive_time` is less than `period` ago.
     fn is_receiving(&self, link: LinkId, period: Duration) -> bool {
         self.get_partial_receive_time(link).is_some_and(|time| self.get_time() < time + period)

@@ -44,6 +44,8 @@ const BACKLOG_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
 const RETRY_COUNT_MAX: usize = 1024;
+/// The retry interval is at least this long per missing part. A retry takes about 1 µs, so they take a fixed share of the thread.
+const RETRY_DELAY_PER_PART: Duration = Duration::from_micros(20);
 /// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
@@ -293,6 +295,7 @@ impl LogReader {
         let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
         due.extend(std::iter::from_fn(take_retry).take(RETRY_COUNT_MAX));
 
+        let retry_at = now + retry_interval.max(RETRY_DELAY_PER_PART * awaiting_fetch.len() as u32);
         let oldest_record_index = due.iter().map(|(id, _)| id.record_index).min();
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, (id, _)) in due.into_iter().enumerate() {
@@ -301,7 +304,7 @@ impl LogReader {
                 backlog.remove(&id);
                 continue;
             }
-            awaiting_fetch.push_back((id, now + retry_interval));
+            awaiting_fetch.push_back((id, retry_at));
             if self.withheld_streams.contains(&id.stream) {
                 continue;
             }
@@ -315,6 +318,7 @@ impl LogReader {
                     fetches.contains(&(source, id))
                         && (has_just_answered || slow_source_count == 0 && is_congested(source))
                         && !self.loads.uses_server(source)
+                        && !self.servers.has_unread_input(environment, source)
                         && topology.get_replicas(shard).any(is_alternative)
                 };
                 slow_source = slow_source.or_else(|| topology.get_replicas(shard).find(is_replaceable));

@@ -240,7 +240,9 @@ impl Servers {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
             }
             let Some(report) = server.report else { continue };
-            if server.lag.is_none_or(|(index, _)| index <= report.applied_index) {
+            // Leaving a server for the reader's own backlog would discard its pushed parts, and fetching them costs more.
+            if server.has_unread_input(environment) || server.lag.is_none_or(|(index, _)| index <= report.applied_index)
+            {
                 server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
             }
             server.update_lag_excuse(environment, report);
@@ -281,11 +283,16 @@ impl Servers {
     }
 
     /// Returns whether the server's live link is delivering a queue: bytes arrive, and either they follow its newest
-    /// report, or that report is behind another server's.
+    /// report, or that report is behind another server's, or the reader has not read them all.
     pub fn is_congested(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link: Some(link), report: Some(report), lag, .. } = self.servers[index] else { return false };
-        environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT)
-            && (lag.is_some() || environment.get_partial_receive_time(link.get_id()) > Some(report.received_at))
+        environment.has_unread_input(link.get_id())
+            || environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT)
+                && (lag.is_some() || environment.get_partial_receive_time(link.get_id()) > Some(report.received_at))
+    }
+
+    pub fn has_unread_input(&self, environment: &dyn Environment, index: usize) -> bool {
+        self.servers[index].has_unread_input(environment)
     }
 
     pub fn is_healthy(&self, index: usize) -> bool {
@@ -392,6 +399,10 @@ impl Server {
             self.lag_excused_until =
                 (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + FEED_HEARTBEAT_INTERVAL);
         }
+    }
+
+    fn has_unread_input(&self, environment: &dyn Environment) -> bool {
+        self.live_link.is_some_and(|link| environment.has_unread_input(link.get_id()))
     }
 
     fn has_log(&self, log_id: Option<LogId>) -> bool {

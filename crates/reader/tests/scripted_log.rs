@@ -24,6 +24,7 @@ struct Network {
     /// When those messages will be complete.
     arrival_time: Option<Instant>,
     are_links_accepted: bool,
+    unread_link: Option<LinkId>,
 }
 
 impl Environment for Network {
@@ -56,6 +57,10 @@ impl Environment for Network {
 
     fn estimate_arrival_time(&self, link: LinkId) -> Option<Instant> {
         self.arrival_time.filter(|_| self.receiving_links.contains(&link))
+    }
+
+    fn has_unread_input(&self, link: LinkId) -> bool {
+        self.unread_link == Some(link)
     }
 
     fn is_link_accepted(&self, _: LinkId) -> bool {
@@ -103,6 +108,7 @@ impl Script {
             receiving_links: Vec::new(),
             arrival_time: None,
             are_links_accepted: false,
+            unread_link: None,
         };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
         let mut script = Self {
@@ -341,6 +347,15 @@ fn retry_only_some_of_many_missing_parts_per_poll() {
     assert_eq!(script.metrics.fetched_parts.get(), 5000 + 1024);
     while script.reader.poll(&mut script.network) == script.network.now {}
     assert_eq!(script.metrics.fetched_parts.get(), 2 * 5000);
+}
+
+#[test]
+fn retry_less_often_the_more_parts_are_missing() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    (0..20_000).for_each(|_| _ = script.commit(&[ISSUES], &[]));
+    script.network.now += Duration::from_millis(200);
+    while script.reader.poll(&mut script.network) == script.network.now {}
+    assert_eq!(script.metrics.fetched_parts.get(), 20_000 + 10_001);
 }
 
 #[test]
@@ -662,6 +677,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
             receiving_links: Vec::new(),
             arrival_time: None,
             are_links_accepted: false,
+            unread_link: None,
         };
         reader.poll(&mut network);
         network.requests.clear();
@@ -706,6 +722,14 @@ fn keep_a_link_for_as_long_as_a_message_is_arriving() {
         script.reader.poll(&mut script.network);
         assert_eq!(script.network.open_links.contains_key(&FEED), is_receiving);
     }
+}
+
+#[test]
+fn keep_a_source_whose_input_the_reader_has_yet_to_read() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.network.receiving_links.push(FEED);
+    script.network.unread_link = Some(FEED);
+    assert_eq!(count_source_changes_on_a_slow_link(script), 0);
 }
 
 #[test]

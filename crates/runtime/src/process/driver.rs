@@ -171,6 +171,7 @@ impl<N: Node + 'static> Driver<N> {
         while total_bytes < READ_BUFFER_BYTES {
             let Some(link) = table.links.get_mut(&link_id) else { return Poll::Pending };
             let outcome = link.poll_receive(read_buffer, received_messages, &table.metrics);
+            link.has_unread_input = outcome.is_ready();
             self.deliver_messages(node, table, link_id, received_messages);
             match std::task::ready!(outcome) {
                 Ok(byte_count) => total_bytes += byte_count,

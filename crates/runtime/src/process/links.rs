@@ -186,6 +186,10 @@ impl Environment for LinkTable {
         self.links.get(&link_id)?.partial_receive_time.get_time()
     }
 
+    fn has_unread_input(&self, link_id: LinkId) -> bool {
+        self.links.get(&link_id).is_some_and(|link| link.has_unread_input)
+    }
+
     fn estimate_arrival_time(&self, link_id: LinkId) -> Option<Instant> {
         self.links.get(&link_id)?.partial_receive_time.estimate_arrival_time(Instant::now())
     }

@@ -92,6 +92,8 @@ pub(crate) struct Link {
     pub is_accepted: Arc<AtomicBool>,
     /// Whether the link is in the list of links to flush after the next poll.
     pub is_flush_scheduled: bool,
+    /// As `Environment::has_unread_input`. Always false for a link of a link thread.
+    pub has_unread_input: bool,
     /// Whether the node has ever asked for this link's queue length, and so may be waiting for it to drain.
     pub is_paced: Cell<bool>,
     /// The connection and the waker of the task that reads it. `None` until the handshake completes.
