@@ -2,8 +2,8 @@
 //!
 //! The tasks of an instance are serial, so an expensive view delays all others in it. Yet views that share an instance
 //! share their subqueries, and a record wakes it only once. So every view starts in the plan's *shared* lane, and a
-//! tenant gets a lane of its own once its metered work has kept that instance busy, or it has many views. Each shape of a query has its own lanes.
-//! Such a tenant gets a second lane for its standbys, which would otherwise delay its other views.
+//! tenant gets a lane of its own once it has many views, or its metered work has kept that instance busy. It gets a second
+//! one for its standbys, which would otherwise delay its other views. Each shape of a query has its own lanes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
