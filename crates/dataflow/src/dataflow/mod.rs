@@ -437,7 +437,6 @@ impl Dataflow {
         let binding = self.instances[instance].add_view(view, parameters, tenant, &mut self.resources);
         self.instances[instance].views.set_standby(binding, is_standby);
         self.update_class(instance as Slot);
-        self.separate_large_tenant(instance as Slot, tenant);
         Ok(ViewLocation { instance, binding })
     }
 

@@ -7,7 +7,7 @@ use livejoin_progress::{Frontiers, Version};
 
 use super::Dataflow;
 use crate::collections::{BATCH_LENGTH, Slot};
-use crate::instance::{Outcome, Runner, Sink, TenantView};
+use crate::instance::{Instance, Outcome, Runner, Sink, TenantView};
 use crate::interleave::{InstanceGroup, start_records};
 use crate::lanes::find_expensive_tenant;
 use crate::scheduler::Class;
@@ -136,6 +136,10 @@ impl Dataflow {
         fuel: usize,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> usize {
+        let Instance { views, usage, .. } = &self.instances[slot as usize];
+        if views.get_count() >= LARGE_LANE_VIEW_COUNT_MIN.max(2 * usage.reviewed_view_count) {
+            self.separate_large_tenant(slot, sink);
+        }
         let granted_fuel = fuel.min(self.get_quantum());
         let instance = &mut self.instances[slot as usize];
         let is_evaluation = instance.evaluation.is_some();
@@ -253,17 +257,18 @@ impl Dataflow {
         has_views
     }
 
-    /// Gives `tenant` a lane for its further views if it has many in the shared lane `slot`. A move would end them all.
-    pub(super) fn separate_large_tenant(&mut self, slot: Slot, tenant: &Tenant) {
+    /// Gives a tenant with half the views of a large shared lane its own for its new views. A later move would end them all.
+    #[cold]
+    fn separate_large_tenant(&mut self, slot: Slot, sink: &mut Sink<'_>) {
         let instance = &mut self.instances[slot as usize];
         let view_count = instance.views.get_count();
-        let is_review_due = view_count >= LARGE_LANE_VIEW_COUNT_MIN && view_count.is_power_of_two();
-        if !is_review_due || instance.usage.owner.is_some() || !self.lanes.can_reserve_lane(instance.plan) {
+        instance.usage.reviewed_view_count = view_count;
+        if instance.usage.owner.is_some() || !self.lanes.can_reserve_lane(instance.plan) {
             return;
         }
-        match instance.views.list_tenant_views(tenant).len() {
-            count if count == view_count => instance.reserve_lane(tenant.clone()),
-            count if count >= view_count / 2 => self.lanes.expel_tenant(instance.plan, tenant.clone()),
+        match instance.views.find_largest_tenant() {
+            Some((tenant, count)) if count == view_count => instance.reserve_lane(tenant),
+            Some((tenant, count)) if count >= view_count / 2 => self.move_tenant(slot, &tenant, false, sink),
             _ => {}
         }
     }

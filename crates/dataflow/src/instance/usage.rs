@@ -8,6 +8,8 @@ pub(crate) struct Usage {
     pub owner: Option<Tenant>,
     /// Whether the lane takes the new standbys of `owner`, instead of its other new views.
     pub is_for_standbys: bool,
+    /// The number of views when the lane was last checked for a large tenant.
+    pub reviewed_view_count: usize,
     /// The work since the instance last had nothing to do.
     pub busy_work: usize,
     /// The highest `busy_work` during a hydration, whose rows stay in memory even if no operator holds them.

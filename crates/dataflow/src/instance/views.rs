@@ -134,6 +134,13 @@ impl Views {
         self.views.iter().flatten().map(|view| view.id)
     }
 
+    /// Returns the tenant with the most views, and their number.
+    pub fn find_largest_tenant(&self) -> Option<(Tenant, usize)> {
+        let mut counts = BTreeMap::<&Tenant, usize>::new();
+        self.views.iter().flatten().for_each(|view| *counts.entry(&view.tenant).or_default() += 1);
+        counts.into_iter().max_by_key(|(_, count)| *count).map(|(tenant, count)| (tenant.clone(), count))
+    }
+
     pub fn list_tenant_views(&self, tenant: &Tenant) -> Vec<TenantView> {
         let views = self.views.iter().zip(0..).filter_map(|(view, binding)| {
             let view = view.as_ref().filter(|view| view.tenant == *tenant)?;

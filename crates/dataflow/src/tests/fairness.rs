@@ -193,9 +193,14 @@ fn move_the_live_views_whose_updates_keep_a_shared_lane_busy() {
 fn give_a_tenant_with_many_views_a_lane_before_it_is_busy() {
     let mut tenants = Tenants::new(SEARCH);
     let view = tenants.open_view("small", SMALL_PROJECT, -1);
-    let views = Vec::from_iter((0..1000).map(|term| tenants.open_view("large", SMALL_PROJECT, term)));
+    let views = Vec::from_iter((0..1000).map(|term| {
+        let view = tenants.open_view("large", SMALL_PROJECT, term);
+        tenants.run_until(|_| false);
+        view
+    }));
     let shared_lane = tenants.dataflow.get_view_lane(view);
-    assert_eq!(views.iter().filter(|view| tenants.dataflow.get_view_lane(**view) == shared_lane).count(), 127);
+    assert_eq!(views.iter().filter(|view| tenants.dataflow.get_view_lane(**view) == shared_lane).count(), 126);
+    assert_eq!(tenants.invalidated_views, []);
     assert_eq!(tenants.dataflow.get_statistics().instance_count, 2);
 }
 
