@@ -27,6 +27,7 @@ METRICS = [
     "livejoin_node_polls_total",
     "livejoin_gateway_moved_views_total",
     "livejoin_engine_skips_total",
+    "livejoin_gateway_messages_total",
     "livejoin_engine_dropped_standbys_total",
 ]
 Sample = dict[str, float]
@@ -110,7 +111,7 @@ def print_summary(report: dict[str, Any], samples: list[tuple[float, Sample]]) -
     series = report["series"]
     times = [report["start_unix_time"] + index for index in range(len(series) + 1)]
     nearest = [min(samples, key=lambda sample: abs(sample[0] - unix_time)) for unix_time in times]
-    for name in ["engine run", "engine wait", "gateway wait", "idle"]:
+    for name in ["engine run", "engine wait", "gateway wait", "gateway messages_total", "idle"]:
         rates = [
             (end[1][name] - start[1][name]) / (end[0] - start[0] or 1) for start, end in itertools.pairwise(nearest)
         ]

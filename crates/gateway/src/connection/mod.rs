@@ -293,8 +293,13 @@ impl Connection {
         let is_heartbeat_due = self.blocked_since.is_none() && self.heartbeat.is_heartbeat_due(services.now);
         // An empty update that would be due before the next heartbeat replaces this one.
         let lead_time = if is_heartbeat_due { self.heartbeat.get_interval() } else { Duration::ZERO };
+        // Otherwise all connections would get one in the second in which a quiet log moves again. Their heartbeats would then
+        // stay in step, and double the messages of one second in five (journal/peak-tail.md).
+        let awaits_heartbeat =
+            !is_heartbeat_due && (1..EMPTY_UPDATE_INTERVAL_MS.start).contains(&self.heartbeat.interval_ms.into());
         // It stays due until an update is sent. If a stall cost a whole interval, the client would give up the connection.
         self.is_empty_update_due = services.now + lead_time >= self.empty_update_at
+            && !awaits_heartbeat
             && !self.active_subscriptions.is_empty()
             && highest_frontier > self.version;
         if is_heartbeat_due && self.is_empty_update_due {

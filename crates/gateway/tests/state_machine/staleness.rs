@@ -171,6 +171,25 @@ fn send_an_empty_update_instead_of_a_heartbeat() {
 }
 
 #[test]
+fn keep_heartbeats_spread_when_a_quiet_log_moves_again() {
+    let mut cluster = Cluster::start();
+    let clients = [(); 5].map(|()| {
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.send_message(client, ClientMessage::Heartbeat { interval_ms: 5000 });
+        cluster.run_for_ms(1000);
+        client
+    });
+    cluster.run_for_ms(25_000);
+    clients.iter().for_each(|&client| _ = cluster.take_transcript(client));
+    let transcripts = [(); 10].map(|()| {
+        commit_for_ms(&mut cluster, 1, 1000);
+        clients.map(|client| cluster.take_transcript(client)).concat()
+    });
+    assert!(transcripts.iter().all(|transcript| transcript.lines().count() <= 2), "{transcripts:?}");
+    assert_eq!(transcripts.concat().matches("update").count(), clients.len(), "{transcripts:?}");
+}
+
+#[test]
 fn stay_stale_until_a_refetched_view_is_answered() {
     let mut cluster = Cluster::start();
     let client = cluster.add_client(&[("items", 0)]);
