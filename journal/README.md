@@ -86,6 +86,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [One mechanism for resumes](resumes-with-as-of.md)
 - [Large bodies beside small deltas](large-bodies.md)
 - [Standby views](standby-views.md)
+- [Deferred standbys, and paced moves](deferred-standbys.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
 

@@ -46,7 +46,7 @@ In command 1, engines took 8.9 cores and 35 GiB, fault and rebuilding included, 
 Command 4 fell behind *before* its fault: an engine that is 60 to 70% busy cannot maintain as many standbys again. A giant team showed the same, with a median of 10 s.
 Engines dropped standbys only when their reader lagged, which it does not while only plans do, and gateways reopened them a second later.
 
-Now an engine whose steps have all left work for 500 ms drops the standbys of the partitions that are that far behind. The cause `Overloaded` keeps the gateway from
+The first remedy, since replaced by [deferred standbys](deferred-standbys.md): an engine whose steps have all left work for 500 ms drops the standbys of the partitions that are that far behind. The cause `Overloaded` keeps the gateway from
 reopening them there for 60 s. The backoff is in the gateway because only it knows whether a standby is for a move, which must not wait.
 Such partitions are unprotected, and their inputs stay active for another 30 to 60 s.
 
@@ -74,17 +74,15 @@ A model that did not write this recorded clients for 150 s under 24 random fault
 engines lost 1 s apart, with a deploy of a further column, and with surges. No result was wrong, and none was reset. One thing broke: two overloaded engines
 [exchanged all views repeatedly](admission.md#combining-overdue-records).
 
-Of five planted bugs, the simulation finds two within 50 seeds: `promotion-without-replay` in 4, and `frontier-before-promotion` in 7. It misses the three in
-`experiments/undetected-promotion-bugs` in 200 seeds. Whether the gateway's checks mask them or the seeds never reach them is unknown. 400 seeds pass, and 300 of them had 4,272
+Of five planted bugs, the simulation finds two within 50 seeds: `promotion-without-replay` in 4, and `frontier-before-promotion` in 7. It missed the other three in
+200 seeds, and [finds them now](deferred-standbys.md#tests). 400 seeds pass, and 300 of them had 4,272
 promotions and 261 refused ones, but no dropped standby: only the timing of `BusyPeriod` and the gateway's backoff have tests.
 
 A recorded history of clients held in one run of 80 s, with 18 faults, rewinds, failovers and deploys: 107,609 compared results and 2,863 resumes. Its time limits were not judged.
 
 ## Next steps
 
-- Measure commands 1, 3 and 4 and the giant team again on an idle machine. Standbys of the normalized schema open too slowly.
 - Build the variant in which both replicas send, and compare.
-- Make standbys cheaper. One still encodes each delta for the ring buffer, its `StandbyOpened` makes a batch urgent, and each close is a message. Keeping only the rows of idle views is untried.
-- Make the simulation find the three planted bugs and drop standbys, count the promotions that coincide with rewinds, deploys, skips and revocations, and run 20,000 seeds.
-- The gauge counts a standby whose own lane lags, if its engine does not.
+- A standby's `StandbyOpened` makes a batch urgent, and each close is a message. Keeping only the rows of idle views is untried.
+- Count the promotions that coincide with rewinds, deploys, skips and revocations, and run 20,000 seeds.
 - A promotion whose lane lags is checked in every poll of the engine.

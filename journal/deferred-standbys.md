@@ -1,0 +1,58 @@
+# Deferred standbys, and paced moves
+
+**Problem.** [Standbys](standby-views.md) made a busy cluster worse than `0a24ba4`. Their plans had the priority and the cost of served ones, and held back the
+frontier of every link. Two engines that were 60 to 70% busy fell behind without a fault, and shedding whole partitions left the views that are most expensive to rebuild unprotected.
+
+## Design
+
+| Rule | Why |
+| --- | --- |
+| A lane with only standbys runs after all woken lanes, and is in no frontier or exception | It can then delay a delivery by at most one quantum. This replaced the shedding of lagging partitions |
+| It trails the log by 1 to 2 s, and applies each second's records as one | It halves its cost. A promotion needs the result at the failed engine's last version, so the trail must exceed the detection time |
+| A promotion names a version that no gap may span. A woken lane answers nothing until it has reached the frontier | The first avoids refusals. Without the second, a one-shot query could be 2 s old. Neither can change a result: the checksum still decides |
+| It does not trail while the history is too short for that | It would be invalidated |
+| A view moves only while its target's link has fewer than 128 unanswered requests, or none if that engine is busy | The views that have not moved are still open when a paused engine returns. Only promotions away from a failing engine are immediate |
+| A tenant with half of 128 views gets its lane at once, and a second one for its standbys | A later change of lane ends its live views. A spread partition has served views and standbys on each engine |
+
+## What each change gained
+
+These are single runs of optimized development builds on a machine with a load average of 30 to 100, with each engine's thread pinned to a core:
+`--scale 0.06 --history-scale 0 --engines 2 --commit-rate-factor 6 --fault 6s:pause:engine:3s`. They show causes, not gains. No result was wrong.
+
+| Build | Slowest delivery: paused engine; other | What remained |
+| --- | --- | --- |
+| Deferral alone | 3.6 s; 0.9 s | All views returned at once to an engine whose standbys were 5 s behind |
+| With paced moves and lanes for standbys | 6.5 s; 0.7 s, and on a quieter machine 1.9 s; 0.4 s | The catch-up made the largest tenant look expensive, and 1,000 of its views ended for a change of lane |
+| With early lanes, and no change of a lane that was just promoted | See below | |
+
+In those runs, the plans of the same partitions took 400 ms per second on the engine that served them and 200 ms on the other; and 210 ms against 80 ms for the other half.
+
+## Measurements
+
+PENDING
+
+## Wrong guesses
+
+- **An eighth of a step for standbys.** A poll's fixed cost then dominated: 600 standbys opened per second, against 3,500 first results. They now get the rest of a step, up to one quantum.
+- **Ending the views of the smaller side of a busy lane** would be 100 times cheaper, but lets one tenant force others to fetch again. Not built.
+- **Treating a stalled engine like a lagging one,** with a standby before each move, would leave views stuck on an engine that is cut off while the other has no memory for standbys. Not built.
+
+## A surge beyond capacity
+
+With both engines on a third of a core each, `--scale 0.05 --commit-rate-factor 2 --fault 3s:surge:commits:8:15s` is about three times their capacity. They were current 35 s after it.
+The reader took its own unread input for the lag of its log server, and left it 17 times, which discarded the pushed parts. It also retried each missing part five times per second.
+With both fixed, it left a server 7 times, and was current after 32 s (one run each). A backlog drains at about the rate of live commits: over half of the time is reading and applying
+changes, which combining does not reduce. So 30 s at twice the capacity still need over 30 s.
+
+## Tests
+
+`crates/simulation/tests/placement/standbys.rs` covers the deferral, dropping standbys for memory, and the pacing. Dropping them for time has only the unit tests of `UpdateLag`, since simulated work takes no time.
+It also finds the three planted bugs of promotions that the random seeds had missed. The gateway's checksums mask them, unless a change is reverted and a tab stops between the two records.
+Trailing standbys make that common enough for the seeds to find two of them, in 1 of 100 each.
+
+## Next steps
+
+- The moves that spread a partition put served views into the lanes of standbys. These are separated only by the next large commit, which ends and rebuilds the standbys. Do that once the moves have ended.
+- A log server pushes no parts beyond a queue of 16 MiB, but further records. Pausing both would spare an overloaded engine the fetch of each part.
+- A cold start is bound by about 200 to 280 µs per view on one thread, in a flat profile: 53% operators, 17% filling arrangements, 6% the store.
+- The gauge of standbys counts those that are far behind.
