@@ -135,7 +135,7 @@ class Subscription:
 
     async def follow_results(self, binary: pathlib.Path, gateway_url: str) -> None:
         claims = [f"{name}={value}" for name, value in self.claims.items()]
-        token = (await asyncio.to_thread(subprocess.check_output, [binary, "token", *claims])).decode().strip()
+        token = await asyncio.to_thread(lambda: subprocess.check_output([binary, "token", *claims], text=True).strip())
         async for result in LiveClient(gateway_url, token).subscribe(self.name, self.params):
             self.rows = [normalize_row(list(row.values())) for row in result.rows]
 
