@@ -22,7 +22,8 @@ const FREED_ROWS_PER_FUEL: usize = 8;
 /// From this many views on, a tenant with half of a shared lane gets a lane of its own.
 const LARGE_LANE_VIEW_COUNT_MIN: usize = 128;
 
-/// Standbys get the rest of a step. Beside long work, they get one part in this many, so that it cannot starve them.
+/// Standbys get one part in this many of a step: no more, since the deltas of served views are sent only after it, and no less
+/// beside long work, so that it cannot starve them.
 const STANDBY_FUEL_DIVISOR: usize = 8;
 
 impl Dataflow {
@@ -41,9 +42,9 @@ impl Dataflow {
         self.scheduler.poll_blocked(frontiers);
         // One turn is reserved, so that woken instances cannot starve the others.
         let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
-        let standby_fuel_min = fuel.div_ceil(STANDBY_FUEL_DIVISOR);
+        let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR);
         let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, sink);
-        let standby_fuel_min = standby_fuel_min.min(fuel);
+        let mut standby_fuel = standby_fuel_max.min(fuel);
         fuel = fuel.max(reserved_fuel);
         while fuel > 0
             && let Some((turn, instance)) = self.scheduler.start_turn()
@@ -54,7 +55,6 @@ impl Dataflow {
             has_paused_work |= is_paused;
             fuel = fuel.saturating_sub(work);
         }
-        let mut standby_fuel = fuel.min(QUANTUM).max(standby_fuel_min);
         has_paused_work |= self.run_woken_instances(Class::Standby, frontiers, &mut standby_fuel, sink);
         if let Some(instance) = self.paused_instance.filter(|_| has_paused_work) {
             self.scheduler.set_ready(instance);
