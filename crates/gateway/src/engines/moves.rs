@@ -46,6 +46,9 @@ const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
 /// A pass over all views takes this many polls. On a full gateway, each then delays deliveries by about a millisecond.
 const PASS_POLL_COUNT: usize = 32;
 
+/// The views that one poll reviews besides those of a pass. The retries of a whole second become due together.
+const DUE_VIEW_COUNT_MAX: usize = 512;
+
 /// The views to compare with their routes. A change of the routes starts a pass over all views. A new view waits for a tick,
 /// so that standbys are opened in batches, and not at all for most one-shot queries.
 #[derive(Default)]
@@ -83,7 +86,7 @@ impl Moves {
     }
 
     pub fn has_unreviewed_views(&self) -> bool {
-        self.unreviewed_views.len() > 0
+        self.unreviewed_views.len() > 0 || !self.due_views.is_empty()
     }
 
     pub fn route_views(&mut self, environment: &mut dyn Environment, engines: &mut Engines) {
@@ -93,7 +96,8 @@ impl Moves {
             self.review_view(environment, engines, key);
         }
         self.start_due_pass(engines);
-        while let Some(key) = self.due_views.pop_first() {
+        for _ in 0..DUE_VIEW_COUNT_MAX {
+            let Some(key) = self.due_views.pop_first() else { break };
             self.review_view(environment, engines, key);
         }
         while let Some(key) = self.pop_admitted_view(engines) {
@@ -105,7 +109,7 @@ impl Moves {
     }
 
     fn start_due_pass(&mut self, engines: &mut Engines) {
-        if !self.has_unreviewed_views() && engines.links.selector.take_change_flag() {
+        if self.unreviewed_views.len() == 0 && engines.links.selector.take_change_flag() {
             self.unreviewed_views = engines.views.list_keys().into_iter();
             self.slice_length = self.unreviewed_views.len().div_ceil(PASS_POLL_COUNT);
         }
