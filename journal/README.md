@@ -62,6 +62,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [What a gateway's CPU time and tail consist of](gateway-cpu.md)
 - [A compact client protocol](compact-protocol.md)
 - [The tail and the gateways' time after affinity](time-slices.md)
+- [The tail at the peak](peak-tail.md)
 - [Large results and floods in the gateway](gateway-isolation.md)
 - [One recovery path in the gateway](gateway-recovery.md)
 - [The bytes of a rewind's resets](reset-pacing.md)
