@@ -12,6 +12,8 @@ with a load of 60, where `COPY` took 2.3 s. So CPU time says more than elapsed t
 
 The two changes were not measured apart. The source's thread also waited 6.2 s for a core, so it is still the limit: 2.4 times the time of `COPY`. A quarter of it copies bytes.
 
+On an idle 32-core machine, the copy takes [2.3 to 2.7 times as long as `COPY`](source-pipeline.md#results), and that of `0a24ba4` 10 to 11 times.
+
 **The wrong guess** was that PostgreSQL's one connection was the limit. The session used a tenth of the CPU time. The source's thread treated each row as a commit's change: it looked its key up
 twice, stored its images, and read its parent again for each route. A third of the elapsed time came after the snapshot, when backfills read every row again to build the fan-out routings.
 

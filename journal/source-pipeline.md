@@ -15,7 +15,7 @@ from the page cache 1.3 to 1.9 µs. So the limit is the number of *dependent* mi
 | Stage | Thread | Work |
 | --- | --- | --- |
 | Receive and convert | `postgres` | Reads the socket in bursts, decodes, and encodes keys and rows, for the next batch |
-| Read | `row-read`, 7 threads and the state machine's | For 2,048 events at once: index chunks, old rows, parents and referrers |
+| Read | `row-read`, 3 to 11 threads and the state machine's | For 1,024 events at once: index chunks, old rows, parents and referrers. It decompresses those, and compresses inserted rows |
 | Commit | The state machine | Applies and routes in order, from the caches |
 | Write | `row-write` | Appends segments and leaves |
 
@@ -64,18 +64,59 @@ Another model ran two sources with caches from 16 KiB to 128 MiB on 240,000 rows
 The writes included TOAST values, key changes, moves, DDL within transactions, and large transactions with rollbacks and savepoints. Sources were killed and paused, and the walsender was terminated.
 None of 8,400 answers showed half a transaction, and 240 final results equaled PostgreSQL's. It did not test a full or corrupt disk, or the slicing of large transactions, which came later.
 
-## What is measured
+## The commit stage
 
-No run on an idle machine exists, so **no gain in commits per second is established**, and neither is the memory at 50M rows. On four cores at a load average of 70, one drain
-of `measure_postgres_path.py` took 81 µs of CPU time per commit, 49 of them on the commit stage, which also takes a share of the reads. The earlier design took 54 to 76 µs in all, at other
-loads. The ratios of that script on an idle machine come first.
+The first version showed no gain: a `drain_ratio` of 1.5, on four busy cores that also ran PostgreSQL. **That was the wrong place to measure.** One binary's commit stage took 27 to 46 µs per commit there,
+depending on the other load. Its profile was flat, and mostly cache misses. These are the changes, with the share of the commit stage that each addressed:
 
-One whole run of that script with [footprints](large-transaction-footprints.md), on four cores that also ran PostgreSQL, at a load average of 33, had right results. It drained 18,900 commits/s: a `drain_ratio` of 1.5,
-which **misses 0.6** and is no better than the 1.0 to 1.5 of the earlier design there. Its `update_delay_ratio` was 0.22 (0.97 s against 4.5 s).
+| Change | Share before |
+| --- | --- |
+| The readers follow an index entry to its row and decompress it, in one task. The cache is read in place | 3% decompression, about 3% copies |
+| The readers compress inserted rows. The symbol tables never stayed in the committing core's cache | 4% |
+| A leaf's pending changes are unsorted, and merged in runs | 7% |
+| A group's runs are sorted as integers, and gathered with a prefetch | 5% |
+| Readers sleep between tasks, and the caller waits only for those that have started. Rayon's yielded in a loop | Their CPU time fell from 25 to 31 µs per commit to 9 to 14 |
+| One reader per further core, since the caller waits for a preempted one | Not measured alone |
 
-An independent model ran two histories against it, with caches of 16 KiB, TOAST values, key changes, DDL, large transactions, kills, pauses and a round trip of 40 ms. It found no fault.
+Apart from the readers' CPU time, no change was measurable by itself in that noise, and neither were windows of 512, 1,024 and 2,048 events. The first version never ran on an idle machine, so the gain
+below belongs to the whole pipeline.
+
+| Option | Why not |
+| --- | --- |
+| Store streamed inserts uncompressed | It saves the same 4%, and up to doubles the file |
+| Compress a segment when it is sealed | Not built. It would compress updated rows too, which by our estimate cancels most of the gain |
+| Read ahead while the previous window commits | Not built. The store would have to defer its writes for a window. By our estimate it saves 3 µs, and parallel writes 2 more |
+
+## Results
+
+`measure_postgres_path.py`, on an idle 32-core machine with PostgreSQL 15, in three alternating runs of release builds. All sampled results of `5293dd5` were right; the release ran only the first two stages.
+
+| | `0a24ba4` | `5293dd5` | Required |
+| --- | --- | --- | --- |
+| Commits/s from a backlog | 13,600, 20,300, 15,000 | 44,900, 56,800, 40,500 | |
+| `pg_recvlogical` | 14,200, 21,000, 16,800 | 21,300, 16,500, 19,900 | |
+| `drain_ratio` | 1.04, 1.04, 1.13 | 0.47, 0.29, 0.49 | 0.6 |
+| `copy_ratio` | 10.4, 11.1, 10.4 | 2.5, 2.3, 2.7 | 4 |
+| `update_delay_ratio` | | 0.70, 0.24, 0.18 | 1.5 |
+
+The ratio depends on the machine: `pg_recvlogical` reached 31,000 to 41,000 commits/s on four shared cores. In the slowest run, the commit stage was 99% busy, and the walsender 82 to 98%.
+
+**The rates of the peak are missed.** These are single runs of `livejoin bench --backlog` at `02de1ea`, which lacks the readers' compression and their new pool, on three machines of 8 cores with a round trip of 4 ms:
+
+| Schema | Rows | Commits/s | Required | Limit |
+| --- | --- | --- | --- | --- |
+| boards | 10.2M | 26,300 (`0a24ba4`: 16,400) | 60,000 | The walsender, with half of its time in the kernel |
+| normalized | 5.7M | 17,100 | 50,000 | The source; the walsender was 37% busy |
+
+At `--scale 0.3 --history-scale 0`, the benchmark passed once with the default schema on the idle machine: 17,986 commits/s, and a delivery p99 of 161 ms. With the normalized one, the bulk load took 204 s instead of 52,
+and the run was ended before its window.
+
+**Memory.** With 50M narrow rows (`measure_source.py --commit-rate 3000`, one run on a shared machine), the active source peaked at 973 MiB during the first copy, and then at 769 to 910. The standby peaked at 778.
+[The earlier store](source-store.md) had 491 and 546.
 
 ## Next steps
 
-1. The commit stage still missed the cache on slots that it had prefetched 2,048 events earlier. Try 512 events, or a second prefetch for every 64.
-2. Compress inserted rows on the session's thread (2 µs per commit under load), and pass a found row from the buffer to the router and the write. A key is still looked up four times, from the cache.
+1. Over a network the receive window never closes, so the walsender sends a packet per message. With the window capped at 384 KiB by `tcp_rmem`, the boards drained 33,400 commits/s, with the walsender 70% busy.
+   The source should clamp its window to a multiple of the measured round trip, without shrinking the buffer.
+2. The normalized schema's commit stage took 44 µs per commit on shared cores, and no function has over 8% of it. About a third is lookups in the store, and a tenth allocation. The readers could compute a key's partitions instead of
+   fetching its rows, into the cache of `References`, which deltas already keep current. They prefetch only a route's first hops today.
