@@ -31,7 +31,7 @@ SCENARIOS = {
     "twice-peak": Scenario(2, 0, 20),
     "quarter": Scenario(0.25, 0, 15),
     "quarter-json": Scenario(0.25, 0, 15, "--json-protocol --no-affinity"),
-    "quarter-normalized": Scenario(0.25, 0, 15, "--schema normalized"),
+    "quarter-normalized": Scenario(0.25, 0, 15, "--schema normalized --warmup 20"),
     "quarter-64-nodes": Scenario(0.25, 0, 12, "--engines 64 --gateways 64"),
     "history-1": Scenario(0.02, 1, 20),
     "history-10": Scenario(0.02, 10, 20),
@@ -42,12 +42,12 @@ SCENARIOS = {
     "pause-busy-engine": Scenario(0.1, 0, 60, "--engines 2 --commit-rate-factor 6 --fault 12s:pause:engine:3s"),
     "restart-all-engines": Scenario(0.2, 0, 70, f"--engines 3 --fault 3s:reconnect {KILL_ALL_ENGINES}"),
     "freeze-zone": Scenario(0.2, 0.1, 50, "--zones 3 --engines 6 --gateways 9 --fault 10s:pause:zone:30s"),
-    "commit-surge": Scenario(0.1, 0, 60, "--engines 2 --commit-rate-factor 2 --fault 5s:surge:commits:8:30s"),
+    "commit-surge": Scenario(0.1, 0, 80, "--engines 2 --commit-rate-factor 2 --fault 5s:surge:commits:8:30s"),
     "churn-surge": Scenario(0.1, 0, 50, "--fault 5s:surge:churn:10:30s"),
     "rolling-restart": Scenario(0.1, 0, 120, "--fault 1s:rolling-restart"),
-    "upgrade": Scenario(0.1, 0, 150, "--fault 1s:upgrade:{next_binary}"),
-    "postgres": Scenario(0.2, 0.1, 20, "--upstream postgres"),
-    "postgres-failover": Scenario(0.1, 0.1, 25, "--upstream postgres --fault 5s:failover:0s"),
+    "upgrade": Scenario(0.1, 0, 170, "--fault 1s:upgrade:{next_binary}"),
+    "postgres": Scenario(0.3, 0, 15, "--upstream postgres"),
+    "postgres-failover": Scenario(0.05, 0, 20, "--upstream postgres --fault 5s:failover:0s"),
 }
 
 # Each label has a path in the JSON report, and a divisor that converts its unit.
