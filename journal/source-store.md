@@ -66,7 +66,7 @@ grows with the time that a load has taken.
 
 With 50M rows and a routing, the active source peaked at 491 MiB and the standby at 546. Updates that are spread over a table beyond the cache
 cost the active source 1.7 times the CPU, and doubled its p99 latency; at a load average of 100, p99 was 124 to 586 ms instead of 24 to 52.
-[The benchmark](../docs/benchmarks/postgres.md#memory) has the figures.
+[The benchmark](superseded-figures.md#the-sources-memory) has the figures.
 
 ## The simulated primary stays in memory
 

@@ -244,3 +244,39 @@ Current needs fewer cores, and loads and acknowledges sooner. Its median read de
 0.3 to 0.6 ms, which is within the generator's tick. It needs more memory because log servers
 [keep what they free](../docs/internals/log.md#bounds): together they take 1.6 to 2.0 GiB instead of 0.6 to 0.7, which outweighs the engines'
 saving of 0.5 GiB.
+
+## The source's memory
+
+`scripts/measure_source.py` runs an active and a standby source on a table of comments, which is routed through one issue per 50 comments.
+It needs Linux and PostgreSQL's server programs. The log and PostgreSQL were on a `tmpfs`, and the sources' files on a disk whose page cache
+held them. Other work shared the 32 vCPUs, so durations are upper limits. Peak memory is resident memory, without that page cache.
+
+```sh
+TMPDIR=/dev/shm scripts/measure_source.py target/release/livejoin --source-directory /var/tmp
+```
+
+This is one run of a build whose file held pages of rows. The present one needs about 6 bytes more memory and 8 more on disk per row, and has not been measured at this size.
+The run had 50M rows of 7 bytes of text, at a load average of 25 to 130. Each source's file had 43 bytes per row.
+
+| Stage | Duration, s | CPU: active, standby, s | Peak memory: active, standby, MiB |
+| --- | ---: | ---: | ---: |
+| The first copy | 704 | 491, none | 489, none |
+| The standby's load from the log | 223 | 6, 203 | 491, 546 |
+| 10,000 updates of random rows per second | 20 | 16, 9 | 487, 543 |
+| One update of 49,000 scattered rows | 4 | 4, 0 | 462, 451 |
+| One update of 1M rows | 68 | 66, 16 | 459, 456 |
+
+The disk costs most when updates are spread evenly over a table that exceeds the cache. This compares that case with `--in-memory`, for
+`--row-count 3000000 --body-bytes 100`: the median and range of three alternating runs, at a load average of 10 to 25. Latency runs from
+PostgreSQL's flush until the log has the commit.
+
+| Active source | On disk | `--in-memory` |
+| --- | ---: | ---: |
+| The first copy, s | 15.2 (12.8 to 16.7) | 9.7 (9.4 to 10.3) |
+| At 10,000 updates per second: p50, ms | 7 (7 to 11) | 6 (5 to 6) |
+| The same: p99, ms | 23 (19 to 29) | 11 (9 to 14) |
+| The same: cores | 0.76 (0.74 to 0.78) | 0.44 (0.40 to 0.50) |
+| One update of 100,000 scattered rows, s | 6.9 (6.1 to 7.0) | 1.9 (1.8 to 2.2) |
+
+Both times of the first copy are for a build that copied on one thread. The present one copies 2.5M rows with routings, as in `examples/normalized`, in
+13 s on four cores of a machine with a load of 60, where `COPY` takes 2.3 s.
