@@ -12,7 +12,7 @@ pub use layout::{create_tracer, list_layout_lines};
 use livejoin_progress::{ProtocolRange, ProtocolVersion};
 
 /// The protocol version of the newest release. The commit of a release raises it.
-const RELEASED_VERSION: ProtocolVersion = 11;
+const RELEASED_VERSION: ProtocolVersion = 12;
 
 /// Panics unless `list_lines` returns the lines of the golden file `name` for each supported version.
 ///
