@@ -78,7 +78,7 @@ impl Catalog {
         let list_waits = |query: &Arc<Query>| {
             (query.name.clone(), list_stream_waits(query, &prepared_queries[&query.name], application.get_schema()))
         };
-        let stream_waits = application.list_queries().iter().map(list_waits).collect();
+        let stream_waits = application.iter_served_queries().map(list_waits).collect();
         let mismatch = application.find_collation_mismatch().inspect(|query| {
             tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
         });
