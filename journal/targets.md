@@ -54,7 +54,7 @@ measure_postgres_path.py --binary FILE                                          
 
 ## Unfinished
 
-First: the three regressions above. Standbys are the diagnosed cause of two; that of the p99 is unknown. Then the large-transaction patch, and an idle run of every "shared" row.
+First: the [tail at the peak](peak-tail.md), and [saturated engines](deferred-standbys.md). Standbys take CPU time that the release did not need.
 
 ### Exact
 
@@ -95,34 +95,36 @@ An independent review found two small losses of coverage in the adapted history:
 
 ### Failover
 
-- Step 2: the second variant, cheaper standbys and the 20,000 seeds are missing. The simulation finds two of five planted bugs; `experiments/undetected-promotion-bugs` has
-  the others. No test sheds standbys end to end. C5 stays open for views without a standby, and has no expected failure: its test now covers views with one.
-- Step 3: old tokens and many views for each user were not run under load. Two overloaded engines can exchange all their views.
+- Step 2: the second variant is not built. Inputs that only standbys read are still indexed at once, which probably is why command 4 falls behind before its fault.
+  Shedding has an end-to-end test for memory, and none for time. C5 stays open for views without a standby. The simulation ran 1,500 seeds, not 20,000.
+- Step 3: old tokens and many views for each user were not run under load. Recovery from a restart of all engines is bound by building views.
 - Step 4: N151 and N471 are open.
 - Step 5: a new tab loses 5 s for each frozen gateway that it tries. The zones of a log shard's replicas are reported, not chosen. N200 and N831 are open.
+- `scripts/find-planted-bugs` was not run as a whole. Only 2 of 300 seeds detect `vote-with-lost-disk`.
 
 ### Upgrade
 
 - Of step 4, `status` shows the remaining work, and N780 is fixed. There is no refusal without room. O1, N522 and N761 are open.
-- An engine is ready before it has standbys. The simulation's tabs follow no routes.
+- A restarted engine is ready before it has its partitions and standbys, and a drain makes third engines load all partitions of the drained one. The simulation's tabs follow no routes.
 - Row keys follow the plan, which the cluster version pins, so an added parameter changes them. Fingerprints have 64 bits.
-- The golden files omit Raft's messages and the writers' system rows. The release must set `RELEASED_VERSION` in `crates/test-goldens`.
+- The golden files omit Raft's messages and the writers' system rows.
 - A deploy request without `allow_breaking` is refused only while a view of the query is open, and `livejoin up` deploys a breaking edit. Two accepted kinds of deploy end
   subscriptions: a negative default of a `LIMIT`, and a new optional claim that tokens carry with another type.
 - HAProxy ran without TLS, and a Kubernetes control plane accepted the spread and the budgets. No container has run.
 
 ### PostgreSQL
 
-- Step 2: the pipeline has shown no gain. There is no routing table. The row store takes about 6 more bytes of memory per row, and its test's bound rose from 4 to 11.
-- Step 3: the parallel copy has no independent test, and bounded WAL retention was not run at the peak's rate.
-- Step 4 is the patch above, which lacks the whole test suite and an independent test. N220 is open.
-- Step 5 has no independent test. Step 6: D4 is open, and D2 can hit a restore that takes over 5 s.
-- `docs/benchmarks/postgres.md` has the figures of an earlier design.
+- Step 2: there is no routing table, and the commit stage limits the normalized schema. Over a network the walsender sends one packet per message, and is the limit for boards.
+  The source's memory at 50M rows rose from 491 to 973 MiB. The fix of the receive buffer on links other than loopback has no test.
+- Step 3: bounded WAL retention was not run at the peak's rate.
+- Step 4: large transactions can still accumulate in a backlog with few other commits.
+- Step 6: D4 is open, and D2 can hit a restore that takes over 5 s.
+- The benchmark at scale 0.3 was not finished with the normalized schema. Its failover and killed source ran only at scale 0.02.
 
 ### Speed
 
-The compact protocol, affinity and smaller engine state are merged. Affinity saved 24% of the gateways' time at scale 0.03, and up to doubled the first result's p99.
-Not built: wide values stored once, a cheaper normalized schema, flat growth, and the new roofline in `docs/benchmarks.md`. The README's figures are of earlier commits.
+The profiles are flat, and half of a gateway's time is `send`. Not built: wide values stored once, a cheaper normalized schema, and flat growth.
+`experiments/no-large-pages.patch` saves about 4% of the memory, and is not merged. The changes of [the tail](peak-tail.md) were not timed one by one.
 
 ### Queries
 
