@@ -40,3 +40,21 @@ A is one run, so the steps that may collapse come last. All steps were first reh
 | The report came only at the end, so one lost worker lost every figure, and no step could wait for the one before it | `--series FILE` writes each second during the run |
 | The window's length had to be chosen before a bulk load of unknown length | SIGUSR1 ends the window, and the final checks still run |
 | A step without a scheduled time had no slowest delivery from the commit's arrival | Each second has its maxima, its standby share and its bytes between zones |
+
+## B: the result
+
+[The figures](../docs/benchmarks/machines.md#postgresql-on-a-machine-of-its-own) miss both targets. The machines were held for 22 minutes.
+
+**The rehearsal found a stall.** The source shrank its socket's receive buffer after the connect, so that the walsender coalesces its messages. Across a veth pair the kernel then dropped
+segments, and 15 MiB of WAL took 0.3, 0.3, 2, 36 and 36 s at an MTU of 1,500, and over 2 s at larger ones. Without that call, six runs took 0.2 to 0.4 s. `8fca519` limits it to loopback.
+
+**So across a network the walsender is the limit again.** It sends a packet per message, and takes a whole core for 26,000 commits/s, while both machines' tunnels take 0.7 cores each.
+
+| Receive buffer of the source | Drain of 720,000 commits | After the reconnect | Walsender | Tunnel of the database |
+| --- | ---: | --- | ---: | ---: |
+| The kernel's choice, up to 32 MiB | 27.4 s | Not separated | 0.99 cores | 0.69 cores |
+| At most 384 KiB, by `net.ipv4.tcp_rmem` | 27.2 s | 21.5 s, or 33,400 commits/s | 0.79 cores | 0.19 cores |
+
+The second run saves CPU time, but shows no gain in all. Its window was then the limit, and its source's machine lost 0.7 cores to other tenants. Not built: a window that follows the measured round trip.
+
+**A sizing error.** The normalized schema at `--scale 0.25 --history-scale 0` filled the 24 GiB that three log servers and four engines shared. Commits then waited, as they should, and the run was repeated with 5.7M rows.
