@@ -41,6 +41,27 @@ A is one run, so the steps that may collapse come last. All steps were first reh
 | The window's length had to be chosen before a bulk load of unknown length | SIGUSR1 ends the window, and the final checks still run |
 | A step without a scheduled time had no slowest delivery from the commit's arrival | Each second has its maxima, its standby share and its bytes between zones |
 
+## A: the result
+
+[The figures](../docs/benchmarks/machines.md#the-peak-in-three-zones) are of one run, for which the machines were held for 43 minutes. Nothing collapsed, no node crashed, and no result was wrong. A silent engine machine
+costs 0.83 s instead of 18 s. **The engines' upgrade, the deploy and the lost zone miss their limits.** The causes below come from metrics and logs; none was tested by a change.
+
+| Observation | Cause | Next step |
+| --- | --- | --- |
+| An engine machine's upgrade takes 33 to 174 s, of which the restart is 1 to 6 s. Deliveries are slowest in the first seconds of a drain | Placement drops a draining engine at once. So all others load its partitions and build its views, although it returns with its disk. Their total rises from 15 to 25 cores, and up to all 24 are not ready meanwhile | A restart should promote the standbys and keep the placement, as a crash of under 5 s does |
+| The second primary took 392 s to load, and the first 128 s | Probably the log's adaptive rate for loads. The slowest engine drain ran at the same time | |
+| The deploy takes 25 s for some views | [O1](bugs/O1-reload-after-a-deploy.md): each replaced input ends its views, on both replicas. The engines went from 16 to 30 cores for about 70 s | Keep the views, or replace one replica at a time |
+| Tabs of the lost zone take 11.7 s | Their disconnects took until about 8 s, and 135,000 resumes followed. On one machine at scale 0.2, the step takes 6.5 to 8.2 s | A shorter heartbeat |
+| New tabs take up to 33 s without the zone | 5 s for each silent gateway that they try | Remember the last route, or use a load balancer |
+| Some deliveries took 1.0 s in every few seconds of the minute after the engine machine's return | Not known. They were on the returning engines' partitions | |
+| Cores rose from 24 to 30, and memory from 60 to 92 GiB | Not separated. The gateways' views grew from 1.15M to 1.53M with equal tabs, from the reconnect on. The deploy alone added 16 GiB | Find why fewer tabs share a gateway's view |
+
+The sizing held. The fullest log server had 14 GiB, a primary 25.8 of 31 GiB, and an engine 4.4 GiB. Before the zone's loss, engines took 0.68 cores on average with their store's threads, and afterwards about 1.05.
+
+**Wrong guess:** that a restarted engine is ready before it has its partitions. It had adopted 2,709 inputs from its disk, and was loading those of the next draining machine.
+
+**A mistake in the run:** the first attempt to stop the upgrade signalled nothing, so two more machines were upgraded. Finalization was rehearsed only at a small scale.
+
 ## B: the result
 
 [The figures](../docs/benchmarks/machines.md#postgresql-on-a-machine-of-its-own) miss both targets. The machines were held for 22 minutes.
