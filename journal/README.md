@@ -104,6 +104,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Failovers in quick succession](failover.md)
 - [Tail latency and CPU time of the read path](read-path.md)
 - [The runs at peak](peak-load.md)
+- [The harder target on separate machines](separate-machines.md)
 - [Superseded figures](superseded-figures.md)
 - [What the bug fixes cost](cost-of-fixes.md)
 - [What exactness costs at peak](cost-of-exactness.md)

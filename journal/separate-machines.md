@@ -44,7 +44,7 @@ A is one run, so the steps that may collapse come last. All steps were first reh
 ## A: the result
 
 [The figures](../docs/benchmarks/machines.md#the-peak-in-three-zones) are of one run, for which the machines were held for 43 minutes. Nothing collapsed, no node crashed, and no result was wrong. A silent engine machine
-costs 0.83 s instead of 18 s. **The engines' upgrade, the deploy and the lost zone miss their limits.** The causes below come from metrics and logs; none was tested by a change.
+costs 0.83 s, where `3cc3b16` took 18 s on half as many engines. **The engines' upgrade, the deploy and the lost zone miss their limits.** The causes below come from metrics and logs; none was tested by a change.
 
 | Observation | Cause | Next step |
 | --- | --- | --- |

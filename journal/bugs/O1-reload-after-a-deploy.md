@@ -21,6 +21,8 @@ column waits for the load, and [so can its connection](K14-lagging-view.md).
 With standbys, one run of `--scale 0.02 --engines 2 --fault 2s:deploy:DIR` on a shared machine read a further column of 800,000 issues. The slowest delivery of an unchanged query took 0.69 s,
 without a reset, and all inputs were replaced after 18 s. A deploy still shows no progress, and is not refused for lack of room.
 
+At the peak with all 40M issues, [on separate machines](../separate-machines.md#a-the-result), the slowest delivery of an unchanged query took 25 s, without a reset.
+
 **Tests.** In `crates/simulation`: `deliver_to_unchanged_queries_while_a_further_column_is_loaded` and
 `keep_results_exact_after_a_fault_during_the_load_of_a_further_column`, which also passed with 400 seeds. In `crates/dataflow`:
 `refuse_a_column_that_the_base_has_dropped_since_an_earlier_deploy`. Expected to fail: `keep_unchanged_views_open_while_a_further_column_is_loaded`.
