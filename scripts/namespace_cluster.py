@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-SUBNET_PREFIX = "10.77.0"
+SUBNET_PREFIX = "10.201.0"
 CLIENT_ADDRESS = f"{SUBNET_PREFIX}.1"
 ROLES = ["log", "primary", "engine", "gateway"]
 VOLUME_BYTES = 2 << 30
