@@ -47,29 +47,46 @@ class Recording:
 
 
 def replay_commits(recording: Recording, changes_path: Path) -> dict[View, list[Change]]:
-    """Returns every result of each view. Each line of `changes_path` has a position and `test_decoding`'s text."""
-    model, dependents = Model(), defaultdict(list)
+    """Returns every result of each view while it has subscriptions. Each line of `changes_path` has a position and `test_decoding`'s text."""
+    with changes_path.open() as lines:
+        positions = [int(line.split()[0]) for line in lines if " COMMIT " in line[:30]]
+    starting_views: dict[int, set[View]] = defaultdict(set)
+    end_positions: dict[View, int] = defaultdict(int)
+    for item in recording.subscriptions:
+        start_position = item.observations[0].version[1] if item.observations else 0
+        starting_views[positions[max(bisect.bisect_right(positions, start_position) - 1, 0)]].add(item.view)
+        has_ended = item.observations and item.end_time is not None and not item.error
+        end_position = item.observations[-1].version[1] if has_ended else positions[-1]
+        if item.observations or item.error or item.end_time is None:
+            end_positions[item.view] = max(end_positions[item.view], end_position)
+    model, dependents = Model(), defaultdict(set)
     changes = {item.view: [Change(0, "", None)] for item in recording.subscriptions}
-    for view in changes:
-        for key in view.get_dependencies():
-            dependents[key].append(view)
     commit_positions: dict[int, int] = {}
+    views: set[View] = set()
     with changes_path.open() as lines:
         for line in lines:
-            position, text = line.rstrip("\n").split(" ", 1)
+            position_text, text = line.rstrip("\n").split(" ", 1)
             if not text.startswith("COMMIT"):
                 model.apply_change(text)
-            elif model.tables["teams"]:
-                views = (
-                    {view for key in model.changed_keys for view in dependents[key]} if commit_positions else changes
-                )
-                transaction_id = int(text.split()[1])
-                commit_positions[transaction_id] = int(position)
-                for view in views:
-                    if (rows_json := json.dumps(model.evaluate_view(view))) != changes[view][-1].rows_json:
-                        acknowledgement_time = recording.acknowledgement_times.get(transaction_id)
-                        changes[view].append(Change(int(position), rows_json, acknowledgement_time))
-                model.changed_keys.clear()
+                continue
+            position, transaction_id = int(position_text), int(text.split()[1])
+            commit_positions[transaction_id] = position
+            for view in starting_views[position]:
+                for key in view.get_dependencies():
+                    dependents[key].add(view)
+            views = views.union(starting_views[position], *(dependents[key] for key in model.changed_keys))
+            if not model.tables["teams"]:
+                continue
+            for view in views:
+                if position > end_positions[view]:
+                    for key in view.get_dependencies():
+                        dependents[key].discard(view)
+                elif (rows_json := json.dumps(model.evaluate_view(view))) != changes[view][-1].rows_json:
+                    changes[view].append(
+                        Change(position, rows_json, recording.acknowledgement_times.get(transaction_id))
+                    )
+            views.clear()
+            model.changed_keys.clear()
     recording.counts["commits"] = len(commit_positions)
     for transaction_id, confirmed_position in recording.confirmed_positions.items():
         recording.counts["confirmed mutation ids"] += 1

@@ -27,6 +27,8 @@ class View:
         """Returns the entries of `Model.changed_keys` without which the result is unchanged."""
         if self.query.startswith("documents"):
             return [("documents", 0), ("members", self.user_id)]
+        if self.query == "livejoin.mutations":
+            return []
         if self.query == "labelled":
             return [("label", json.loads(self.params_json)["label_id"])]
         if self.query == "assigned":
@@ -120,6 +122,9 @@ class Model:
     def evaluate_view(self, view: View) -> Rows | None:
         """Returns None if the view's guard has no row."""
         params, members, totals = json.loads(view.params_json), self.tables["members"], self.comment_totals
+        if view.query == "livejoin.mutations":
+            # No writer uses its client id.
+            return []
         if view.query.startswith("documents"):
             documents = [
                 row

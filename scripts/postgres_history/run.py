@@ -205,8 +205,8 @@ class Run:
         async with await self.database.connect() as connection:
             await self.read_changes(connection)
             await connection.execute("SET ROLE subscriber")
-            for view in {item.view for item in self.recording.subscriptions}:
-                if view.query not in ("filtered", "guarded"):
+            for view in {item.view for item in self.recording.subscriptions if item.end_time is None}:
+                if view.query not in ("filtered", "guarded", "livejoin.mutations"):
                     query = application.QUERIES[view.query]
                     for name, value in (json.loads(view.params_json) | {"jwt_user": view.user_id}).items():
                         query = query.replace(f":{name}", f"'{value}'")

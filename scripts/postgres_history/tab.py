@@ -7,6 +7,7 @@ import itertools
 import json
 import random
 import time
+import uuid
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -100,6 +101,7 @@ def create_view(generator: random.Random, user_id: int) -> View:
         "guarded": {"team_id": (user_id * 3 + generator.randrange(4)) * 7 % TEAM_COUNT},
         "filtered": team | {"filter": create_filter(generator), "order": order},
         "documents": {},
+        "livejoin.mutations": {"client_id": str(uuid.UUID(int=generator.getrandbits(128)))},
         "documents_after": {"after": f"\\x{generator.randrange(256):08x}"},
     }
     query = generator.choice(list(params))
