@@ -8,8 +8,8 @@ together with the code, and ran on one machine, where nothing is partitioned and
 
 ## The check of the release after `0a24ba4`
 
-A model that wrote none of the service did this check. [The later sections](#design) have the earlier ones. All runs used development builds, on a machine with two or more
-runnable threads per core, so they show exactness well and time limits poorly.
+A model that wrote none of the service did this check. [The later sections](#design) have the earlier ones. All runs used development builds, on a machine that other work
+shared, so they show exactness well and time limits poorly.
 
 ### A record on PostgreSQL
 
@@ -23,6 +23,59 @@ So [`scripts/postgres_history`](../scripts/postgres_history) is new. Three oracl
 | A second slot with `test_decoding`, replayed in a model | Each commit has its end LSN, which is livejoin's position. The slot survives a failover. At the end, the model's results are compared with PostgreSQL's own, under `SET ROLE` |
 
 Its tabs decode the compact protocol from the documentation alone. A transaction with DDL also writes a row that tells the model about it, so a changed policy or a rewritten column is checked at its exact commit.
+
+### The final runs
+
+All ran at `1b670966`. A first attempt at `7bdd143c` was stopped after five minutes without a failure, because `b0c503a1` then fixed a gateway that a subscription to `livejoin.mutations` stopped. None of these
+records had that query, so they would have missed that bug. The PostgreSQL record now subscribes to it. The other build of the upgrades is that commit with [`next-release.patch`](../experiments/next-release.patch).
+
+| Run | Upstream; client protocol | Faults | Results compared | Outcome |
+| --- | --- | --- | ---: | --- |
+| R: `random_history.py --duration 120`, seeds 9411 to 9413 | Simulated; JSON | 83 kills, pauses, partitions, and old or empty disks; 47 rewinds and failovers; 16 deploys. Seed 9412 mostly hits engines | 458,659 | Holds |
+| H1: `run_fault_schedule.py`, `random.txt` | Simulated; JSON, beside the benchmark's compact tabs | 36, with power losses and one-way partitions; 22 forks | 740,686, and 696,708 | Passed. Slowest healthy delivery 0.46 s |
+| H2: the same, `fixed.txt` | The same | 17, with a cold start, a full disk, shifted clocks and destroyed machines; 56 forks | 2,972,311, and 1,747,135 | Passed. Slowest healthy delivery 0.56 s |
+| B1: `bench --scale 0.02 --zones 3`, 40,000 subscriptions | Simulated; JSON | A paused engine, a rewind, a failover, and one kill of each role | 1.8M | Passed. Slowest 1.04 s, after the gateway's kill; 0.55 s for the paused engine |
+| B2: the same | Simulated; compact | An upgrade of all 11 nodes, its finalization, and a zone paused for 6 s | 2.4M | Passed, with no reset. Slowest 0.18 s in the upgrade, 0.61 s at the finalization, and 6.2 s for the zone |
+| B3: the same | PostgreSQL 18; compact | An upgrade, and during it a failover, a paused engine and a killed source | 2.1M | Passed, with no reset. Slowest 2.7 s from a commit's arrival, at the failover. The upgrade took 84 s, so the finalization came at the end of the load |
+| P1: `postgres_history`, seed 21 | PostgreSQL 18; both | 13: paused engines and a log server, killed and stopped nodes | 178,150 | Passed, with no reset. Slowest 1.04 s, after a source's kill; 0.43 s for a paused engine |
+| P2: seed 22 | The same | 12, beside 17 large transactions and 13 migrations | 75,725 | Passed. Slowest 19.6 s, marked as stale |
+| P3: seed 23 | The same | An upgrade of all nodes, and then 4 failovers and 2 kills, beside 8 migrations. Only 2 of 10 large transactions finished | 95,304 | Passed, with no reload. Slowest 0.81 s in the upgrade alone, and 5.5 s in all |
+| P4: seed 24, engines with `--memory-bytes-max=64MiB` | The same | 2 reloads, a crash of PostgreSQL and 4 killed sources, beside 10 large transactions | 19,437 | **Failed**, with no wrong result; see below |
+
+In P4, the engines were at their memory budget, whose pool is 26 MiB, and refused 572 subscriptions with `unavailable`. One resume got an `expired` reset, which is a known gap. And **two tabs with 10
+subscriptions were still waiting after 130 s,** mostly without writes, when the run ended. They were marked as stale and got no error. That fits the rule that a resume waits for memory, but nothing ends that wait while other tabs keep their
+views, and a tab without suspension waits as a whole. The cause was not confirmed, and the run was not repeated.
+
+| Promise of [the guarantees](../docs/reference/guarantees.md) | Checked by | Result |
+| --- | --- | --- |
+| A result at version v is the query as of commit v; transactions are whole | Every run, against three independent models and the benchmark's. A connection's subscriptions are compared at each of its versions | No wrong result |
+| Versions increase; a resume has no gap and no duplicate | R, H, P: the order of versions, and every insert, update and delete against the rows held. P had 8,629 resumes | Holds |
+| A commit arrives within 2 s on healthy nodes, also if other inputs are idle | R, H, B; P1, whose board joins a table that is never written | Holds, at a fiftieth of the peak or less |
+| Faults only delay; a rewind is an explicit reset; a crash causes none | R, H, B1: each reset needs a cause, and each discarded commit a reset | Holds. P allows `query_changed` after a policy's change, a rewrite, a reload or a large transaction |
+| Acknowledged commits are durable, and a retry commits nothing | R and H: receipts, repeated keys, and a request for every fork | Holds |
+| Guards and row level security hold at every version | R, H; P with changing memberships and policies | No row reached a wrong client |
+| You can read your writes | R, H: `sync`, `minimum_version` and `rewound`. P: 1,227 mutation ids against their commits' LSNs | Holds |
+| Old rows are marked | P: rows that are over 2.5 s behind need `stale`, `suspended` or a disconnect, unless the gateway is paused | Holds |
+| A failure is as small as its cause | R: every error and reset needs a cause. The outside cases below | Holds |
+| Frontiers follow evidence; no message below one is dropped | R, P: the counters of violations and broken chains are 0. Idle inputs as above | Only their effects are visible from outside |
+| Commits continue, and results catch up without an operator | R, H, B, P | Holds, except in P4 |
+| A rolling restart or upgrade causes no reset | B2, B3, P3 | Holds |
+
+| Outside cases | Result |
+| --- | --- |
+| `run.py`, [adapted](targets.md#exact) | 120 of 120 hold |
+| `wrong_answers.py`, unchanged | 29 of 29 |
+| `cases/run`, unchanged | 53 of 53 on 8 cores. An earlier run at `169603c`, on 3 cores that other work shared, had three timeouts: `large_transaction`, `metadata_migrations` and `many_tables_cold_start` |
+| `deployment_cases.py`, unchanged | 26 of 28. `pg_upgrade_with_slot` is the open [D4](bugs/D2-restore-beside-a-source.md). `pg_upgrade` fails in the restore of the schema, as that script predicts for 15.20 and 18.6 even without livejoin |
+| `released_data.py`, and the stored data and old clients below | All pass, from both releases |
+
+**Not checked:**
+
+- Anything above 40,000 subscriptions, on separate machines, or with a release build.
+- That the state for a lagging input is shared and compacted, and that idle inputs are cheap. No client sees either.
+- On PostgreSQL: partitions of the network, a failover that loses commits (only the outside cases have one), and deploys.
+- Tokens that are 5 minutes old, a rollback, routes, server-sent events, and the current TypeScript and Python clients under faults. The rows of `livejoin.mutations` are only checked to be empty.
+- The new checker has not been run against a planted bug of the service.
 
 ### The mechanisms that had no independent test
 
@@ -41,7 +94,7 @@ These runs were at `67f678b` and `8fca519`, on PostgreSQL 18, for 60 to 110 s ea
 | Find | State |
 | --- | --- |
 | With a policy that has a subquery, or a view, a snapshot discarded the other tables, and copied them again beside the stream. Reading such a definition locks the tables that it names, and `check_copied_tables` took those locks for a copy of the wrong table | Fixed with a savepoint. `keep_the_snapshot_of_every_table_although_reading_a_policy_or_a_view_locks_others` counted 4 copies instead of 1 without it |
-| A source that was behind received large transactions faster than it applied them, since only the first commit of a batch carried a slice. Subscriptions waited 114 s, until the writes stopped | Fixed in `101b3bc` |
+| A source that was behind received large transactions faster than it applied them, since only the first commit of a batch carried a slice. Subscriptions waited 114 s, until the writes stopped | Fixed in `101b3bc`. The same command then had 10.5 s, on a less busy machine |
 | A source that fails during the slices copies the table, which resets its subscriptions, although "a crash causes no reset" | Now a known gap of the guarantees |
 | The new checker reported old rows without `stale` once | It had counted a change that a later commit reverted, for which no update is due. It now counts from the last change that still holds |
 
@@ -56,6 +109,8 @@ Binaries of `76a3214` and `0a24ba4` wrote each case, once with a clean stop and 
 | A PostgreSQL checkpoint, with commits just before the stop and while no source ran | 40 subscriptions that resume across the upgrade equal PostgreSQL | Continued with no reload or copy, and one `query_changed` reset each, as the changelog says |
 | The README's tutorial of `0a24ba4`, with its client, in Chromium | Its commands as printed, on other ports; `tsc`; the page changes after the commit | Works with no change |
 | That client's `cluster.test.ts` | | 8 of 8 pass |
+
+`RELEASED_VERSION` is now 12. A candidate that is withdrawn only needs that number lowered, whereas a release without it would let `scripts/update-goldens` overwrite its formats unnoticed.
 
 ### A changed test
 

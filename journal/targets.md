@@ -58,13 +58,15 @@ First: the [tail at the peak](peak-tail.md), and [saturated engines](deferred-st
 
 ### Exact
 
-Every listed row is fixed. The outside checks ran on a development build of the code between `1fe3f3e` and `52c7d2c`, with the changes of the table below:
+Every listed row is fixed. [The check of the release](promise-check.md#the-final-runs) ran on a development build of `1b670966`, with the changes of the table below:
 
 | Check | Result |
 | --- | --- |
-| `wrong_answers.py` and `pooler_session_settings`, unchanged | All 29 cases and that one pass |
-| `run.py` | 118 of 120 hold. O4 lacked Prometheus. H15's setup failed: its delayed second engine served none of its first queries |
-| `random_history.py --duration 120`, seeds 9301 to 9303 | Hold, with 389,123 compared results |
+| `wrong_answers.py`, `cases/run` and `released_data.py`, unchanged | All pass: 29 cases, 53 cases, and both releases |
+| `deployment_cases.py`, unchanged | 26 of 28. D4 is open, and PostgreSQL 18.6 cannot upgrade 15.20 |
+| `run.py` | 120 of 120 hold |
+| `random_history.py --duration 120`, seeds 9411 to 9413 | Hold, with 458,659 compared results |
+| Records under faults, with both upstreams and protocols, upgrades and row level security | No wrong result. One run failed: with engines of 64 MiB, two tabs did not catch up |
 
 What remains:
 
@@ -82,16 +84,17 @@ The outside scripts need these changes, because interfaces have changed:
 
 | Script | Change |
 | --- | --- |
+| `run.py` | Set `LIVEJOIN_ZONE=zone-0`. A gateway prefers the engines of its zone, so H15's added engine served no query |
 | `operations_support.py` | Set `LIVEJOIN_CREATE_LOG`, which it removes from the environment |
 | `clients_support.py`, `failover_reverts_deploy.py`, `slow_compilation_loses_lease.py`, `history_check/application.py` | Allow breaking deploys |
 | `outdated_primary_removes_guard.py`, `source_takeover_removes_guard.py` | Deploy the guard with `livejoin deploy --allow-breaking` |
-| `history_check/faults.py` | Send an `Idempotency-Key` with each failover. Without it the run passes with most failovers refused |
-| `history_check/check.py` | Compare a timeline with the forks, not with their count. Its `fork[0] - 1` needs the same change, and can report a false violation |
+| `history_check/faults.py` | Send an `Idempotency-Key` with each failover that has a lag. Without it the run passes with most failovers refused |
+| `history_check/check.py` | Compare a timeline with the forks, not with their count or with `fork[0] - 1` |
 | `gateway_returns_to_lost_log.py` | Restart the gateway with the new `--log-servers` |
 | `hidden_catalog_change_gives_wrong_rows.py` | Expect the rows of `public.items` while it is shadowed |
 | The five that use `?lsn=` | Use a mutation id. Two are then weaker: `sync_skips_write_on_promoted_standby.py` accepts an unknown outcome, and `sync_confirms_lost_commit_with_failover_slot.py` ends before its failover |
 
-An independent review found two small losses of coverage in the adapted history: no deploy lacks `allow_breaking`, and no failover without a lag lacks a key.
+The adapted history has one small loss of coverage: no deploy lacks `allow_breaking`.
 
 ### Failover
 
