@@ -7,38 +7,45 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 
 | Target | Required | Released | Now | Verdict | Command, machine | Commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| One of 16 engines freezes | 1 s | 2.5 to 3.7 s | 942 ms | Met in one run | 1, idle | `f1004af` |
-| One of 3 freezes | 1 s | 8.2 s | 545, 582, 709 ms | Met | 2, idle | `f1004af` |
-| The same, normalized | 1 s | 6.1 s | 479, 510, 1,044 ms, with a standby share of 0.16 to 0.22 | **Missed** | 3, idle | `f1004af` |
-| A busy engine pauses | 2 s | 38 s | 52 to 64 s, and **behind before the fault**, which the release is not. Standbys have been shed since; that gave 58 and 84 s on starved cores | **Missed** | 4, idle; shared | `f1004af`; `f90f5f1` |
-| All engines restart | 12 s | 23 s | Over 35 s | **Missed** | 5 at scale 0.15, shared | Before `9eaffe3` |
-| A zone freezes: tabs; commits | 10 s; 2 s | 31 s; 5.2 s | 9.4 s; 1.2 s | Only at a smaller scale | 6 at scale 0.06, shared | `20fab11` |
-| Current after a surge of commits; of churn | 20 s | | 8.1 s on one engine, and not shown on two; 6.2 s | Only at scale 0.02 | [Admission](admission.md), shared | Before `9eaffe3` |
-| Every node restarts in turn | 2 s | 3.9 s | 1.3 s on PostgreSQL at scale 0.05; 3.4 s at 0.1, before a fix of drains | Not shown at 0.1 | [Routes](tab-routes.md), shared | `51e0693` |
-| Every node is replaced by another build | 2 s | An outage | 0.52 s; 0.62 s on PostgreSQL; 1.1 s with crashes | Only at scale 0.01 | [Routes](tab-routes.md), shared | `5590f30` |
-| A deploy reads a further column | 2 s | 6.2 s | 0.69 s | Only for 800,000 rows | `--fault T:deploy:DIR`, shared | Before `9eaffe3` |
-| `drain_ratio` | 0.6 | 1.1 | 1.52. The source's CPU time per commit may have risen, from 54 to 76 µs to 81 | **Missed** | 8, shared | `1f8236b`, not merged |
-| `copy_ratio` | 4 | 10 | 5.5 to 7.0, from 19 to 22 on that machine | **Missed** | 8, shared | `75634c3` |
-| `update_delay_ratio` | 1.5 | 5.9 | 0.22, only with `experiments/large-transaction-footprints.patch` | Not merged | 8, shared | `1f8236b` |
-| Current after PostgreSQL's failover | 10 s | A copy | 2.0 s | Only at scale 0.02 | `--upstream postgres --fault 5s:failover:0s`, shared | `84ca2c9` |
+| One of 16 engines freezes | 1 s | 2.5 to 3.7 s | 823 ms | Met in one run | 1 with `--duration 40`, idle | `9129bf6` |
+| One of 3 freezes | 1 s | 8.2 s | 545, 582, 709 ms | Met; not repeated since standbys trail | 2, idle | `f1004af` |
+| The same, normalized | 1 s | 6.1 s | 950, 598 ms; the standby share was 0.2 to 0.4 at first, and 1.0 at the fault | **Missed** by the share | [3, shortened](deferred-standbys.md#measurements), overloaded | `c2a5929` |
+| A busy engine pauses | 2 s | 38 s | 2.5 s, and 0.47 s for the other engine's tabs, with a share of 0.41. On an overloaded machine 25 and 30 s, against the release's 20 to 21 | **Missed** | 4 with `--duration 35`, idle, one run | `9129bf6`; `c2a5929` |
+| All engines restart | 12 s | 23 s | 27, 32 s, against 25, 37, 21 | **Missed** | 5, shortened, overloaded | `c2a5929` |
+| A zone freezes: tabs; commits | 10 s; 2 s | 31 s; 5.2 s | 7.6, 6.5, 8.2 s; 1.0 to 1.1 s. A zone that is cut off at the peak: 11.7 s; 1.7 s | Met; **missed** at the peak | 6, idle*; separate machines | `67f678b`; `1341d35` |
+| An engine machine is cut off | 2 s | 18 s | 0.83 s | Met | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| Current after a surge of commits | 20 s | Collapses | 11.6 s, with a share of 0.66. That the surge is twice the capacity is an estimate | Met in one run, but for the share | `commit-surge`, idle* | `9129bf6` |
+| Of churn | 20 s | | 6.2 s | Only at scale 0.02; not repeated | [Admission](admission.md), shared | Before `9eaffe3` |
+| Every node restarts in turn | 2 s | 3.9 s | 381, 635, 901 ms | Met | `rolling-restart`, idle* | `67f678b` |
+| Every node is replaced by another build | 2 s | An outage | 2.5 s at scale 0.1, mostly a commit's wait, beside two bulk loads. At the peak 2.8 s, and only 9 of 12 engine machines in 15 minutes | **Missed** | `upgrade`, idle*, one run; separate machines | `9129bf6`; `1341d35` |
+| A deploy reads a further column | 2 s | 6.2 s | 25 s for 40M rows at the peak; 10M rows were not run | **Missed** | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| Commits/s on 10M rows: boards; normalized | 60,000; 50,000 | 41,000; 16,000 | 26,300, where the release had 16,400; 17,100 on 5.7M rows | **Missed** | [Separate machines](../docs/benchmarks/machines.md), one run | `02de1ea` |
+| `drain_ratio` | 0.6 | 1.04, 1.04, 1.13 | 0.47, 0.29, 0.49 | Met | 8, idle | `5293dd5` |
+| `copy_ratio` | 4 | 10.4, 11.1, 10.4 | 2.5, 2.3, 2.7 | Met | 8, idle | `5293dd5` |
+| `update_delay_ratio` | 1.5 | 5.9 | 0.70, 0.24, 0.18 | Met | 8, idle | `5293dd5` |
+| Current after PostgreSQL's failover | 10 s | A copy | 0.5 s, after a failover of 0.4 s | Only at scale 0.02 | `--upstream postgres --fault 5s:failover:0s`, shared | After `5293dd5` |
 | Cores of the catalog checks | 0.1 | 0.3 | 0.087, by fewer checks, for about 6 ms of latency | Met | [The budget](catalog-check-budget.md), shared, three pairs | `cde8750` |
-| The benchmark on PostgreSQL | Scale 0.3 | | Passes at 0.05. Scale 0.3 failed at `c2df117`, before its commits were grouped | Not shown | 7 with `--upstream postgres`, shared | `555c356` |
-| `message_bytes_per_s` | 0.33x | 157 MB/s | 0.31x; 0.31x on English prose, and 0.36x on Chinese | Only at scale 0.02 | 7 with `--scale 0.02`, shared | `d87c804` |
-| `service_cores` | 0.8x | 14.1 | 15.7 to 16.4 | **Missed** | 7, idle, three runs | `830ef6e` |
-| `service_memory_bytes` | 0.8x | 30.3 GiB | 29.7 GiB with an allocator option that was not merged; 46.1 without [the engine's changes](engine-memory.md) | **Missed** | 7, idle, three runs | `830ef6e` |
-| Delivery p99 | 0.4x | 25 to 46 ms | **120 to 390 ms, a regression** | **Missed** | 7, idle | `830ef6e` |
-| `open_tabs_s` | 0.5x | 36 to 46 s | 38 to 51 s | **Missed** | 7, idle, three runs | `830ef6e` |
-| `cross_zone_bytes_per_s` | Report it | | 46.8 MB/s, without standbys and affinity | | 7 with `--scale 0.25 --zones 3`, idle | `c2df117` |
-| Normalized schema: engine cores; disk | 1.8x | 3.2x; 3.7x | 1.7 to 3x; 2x | **Missed** | 7 with `--schema normalized`, shared | `a79b1e2` |
-| The giant team | 1 s | 2.4 s | **47 s, a regression.** Not run again since standbys are shed | **Missed** | 7 with `--scale 0.1 --giant-team --tab-share 0.25`, shared | `d87c804` |
+| The benchmark on PostgreSQL | Scale 0.3 | | Passes, with a delivery p99 of 161 ms. The normalized schema's load exceeded the run's timeout | Met in one run, for boards | `postgres`, idle | `5293dd5` |
+| Delivery p99 | 0.4x | 34, 37, 1,991 ms | 46, 53, 100 ms: 1.4x in the first two pairs. The host was contended in the third | **Missed** | 7, idle | `9129bf6` |
+| Arrival to delivery p99; first result p99 | 0.5x | 72, 83, 2,425; 62, 64, 3,375 ms | 86, 103, 143; 80, 98, 157 ms | **Missed** | 7, idle | `9129bf6` |
+| `service_cores` | 0.8x | 14.2, 14.2, 11.6 | 15.0, 14.7, 14.4 | **Missed** | 7, idle | `9129bf6` |
+| `service_memory_bytes` | 0.8x | 30.7, 30.2, 30.9 GiB | 31.0, 30.9, 30.7 GiB | **Missed** | 7, idle | `9129bf6` |
+| `message_bytes_per_s` | 0.33x | 156, 154, 128 MB/s | 47.9, 47.3, 47.2 MB/s: 0.31x | Met | 7, idle | `9129bf6` |
+| `open_tabs_s` | 0.5x | 41, 44, 38 s | 42, 48, 60 s | **Missed** | 7, idle | `9129bf6` |
+| `cross_zone_bytes_per_s` | Report it | | 133 MB/s at the peak | | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| Cores of 64 engines and 64 gateways | 0.6x | 10.1, 10.2, 9.7 | 9.3, 9.4, 9.4: 0.92x | **Missed** | `quarter-64-nodes`, idle* | `9129bf6` |
+| The scale that is held | 2 | 1 | 1. Scale 2 was not run, since scale 1 keeps the machine 87% busy | Not shown | 7, idle | `9129bf6` |
+| Normalized schema: engine cores; disk | 1.8x | 3.2x; 3.7x | 1.7 to 3x; 2x. A run of `9129bf6` exceeded its timeout of 100 s | **Missed** | 7 with `--schema normalized`, shared | `a79b1e2` |
+| `--history-scale 10` | 1.2x; 2x | 1.9x; 1.5x | No figure: the run exceeded its timeout of 90 s | Not shown | `history-10`, idle* | `9129bf6` |
+| The giant team | 1 s | 2.4 s | 1.61 s against 1.57 s, one run each, with a share of 0.83. `67f678b` had 2.5 to 2.7 s against 1.2 and 1.7 s | **Missed** | `giant-team`, overloaded | `c2a5929` |
+| One engine's disk for `corpus/bugs` | 3x | 10x on a similar application | 5.1x | **Missed** | [These rows](../experiments/bug-tracker-rows.sql) and `livejoin up --engines=1`, shared | `c22d10d` |
 | A first page under a declared filter | 3x | 260 to 480x | 1.4 to 100x; 4.5x for a label on 20 issues | **Missed** | [`measure_declared_filters.py`](declared-filters.md), shared | `aed2a90` |
 | A search without a match | 3x | A scan | Still a scan: 131 ms | **Missed** | The same | `aed2a90` |
 | The corpus | 50 accepted | 38 | 50, of which 7 read all partitions of a table | Met | `check_corpus.py` | `b718bee` |
 | The corpus on a running cluster | Equal to PostgreSQL | | No difference in 48,000 comparisons, with a tie-breaker added to two queries | Met | [`compare_with_postgres.py`](corpus-comparison.md) | `67f678b` |
 | A membership policy against a guard: cores; memory | 1.25x | Refused | 1.10 to 1.20x; 1.19 to 1.31x. The engines alone take 1.4 to 1.5x | Only at scale 0.025, and probably missed at the peak | [Two patches](policy-cost.md), shared | `67f678b` |
 
-**Not measured:** a cut-off engine machine; the upgrade at the peak; commits/s on 10M rows, and the source's memory at 50M; 64 and 128 engines against the release;
-scale 2; `--history-scale 10`; the disk for `corpus/bugs`.
+A command's name is a scenario of `scripts/measure_targets.py`. "Idle*" ran beside one or two other scenarios, on disjoint cores. "Overloaded" is that too, with [runs that missed their rates](deferred-standbys.md#measurements).
 
 ```sh
 livejoin bench --scale 1 --history-scale 0 --duration 50 --fault 10s:pause:engine:25s                                        # 1
