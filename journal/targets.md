@@ -8,7 +8,7 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 | Target | Required | Released | Now | Verdict | Command, machine | Commit |
 | --- | --- | --- | --- | --- | --- | --- |
 | One of 16 engines freezes | 1 s | 2.5 to 3.7 s | 823 ms | Met in one run | 1 with `--duration 40`, idle | `9129bf6` |
-| One of 3 freezes | 1 s | 8.2 s | 545, 582, 709 ms | Met; not repeated since standbys trail | 2, idle | `f1004af` |
+| One of 3 freezes | 1 s | 8.2 s | 766 ms, with a share of 1.00. `f1004af` had 545, 582, 709 ms | Met | 2, idle, one run | `5eb4787` |
 | The same, normalized | 1 s | 6.1 s | 950, 598 ms; the standby share was 0.2 to 0.4 at first, and 1.0 at the fault | **Missed** by the share | [3, shortened](deferred-standbys.md#measurements), overloaded | `c2a5929` |
 | A busy engine pauses | 2 s | 38 s | 2.5 s, and 0.47 s for the other engine's tabs, with a share of 0.41. On an overloaded machine 25 and 30 s, against the release's 20 to 21 | **Missed** | 4 with `--duration 35`, idle, one run | `9129bf6`; `c2a5929` |
 | All engines restart | 12 s | 23 s | 27, 32 s, against 25, 37, 21 | **Missed** | 5, shortened, overloaded | `c2a5929` |
@@ -36,7 +36,7 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 | Cores of 64 engines and 64 gateways | 0.6x | 10.1, 10.2, 9.7 | 9.3, 9.4, 9.4: 0.92x | **Missed** | `quarter-64-nodes`, idle* | `9129bf6` |
 | The scale that is held | 2 | 1 | 1. Scale 2 was not run, since scale 1 keeps the machine 87% busy | Not shown | 7, idle | `9129bf6` |
 | Normalized schema: engine cores; disk | 1.8x | 3.2x; 3.7x | 1.7 to 3x; 2x. A run of `9129bf6` exceeded its timeout of 100 s | **Missed** | 7 with `--schema normalized`, shared | `a79b1e2` |
-| `--history-scale 10` | 1.2x; 2x | 1.9x; 1.5x | No figure: the run exceeded its timeout of 90 s | Not shown | `history-10`, idle* | `9129bf6` |
+| `--history-scale 10` | 1.2x; 2x | 1.9x; 1.5x | 3.5x (1.25 and 4.32 GiB; the release had 1.91 and 3.67); 0.95x | Memory **missed, and worse**; first result met | `history-1` and `history-10`, shared, release builds, one run each | `5eb4787` |
 | The giant team | 1 s | 2.4 s | 1.61 s against 1.57 s, one run each, with a share of 0.83. `67f678b` had 2.5 to 2.7 s against 1.2 and 1.7 s | **Missed** | `giant-team`, overloaded | `c2a5929` |
 | One engine's disk for `corpus/bugs` | 3x | 10x on a similar application | 5.1x | **Missed** | [These rows](../experiments/bug-tracker-rows.sql) and `livejoin up --engines=1`, shared | `c22d10d` |
 | A first page under a declared filter | 3x | 260 to 480x | 1.4 to 100x; 4.5x for a label on 20 issues | **Missed** | [`measure_declared_filters.py`](declared-filters.md), shared | `aed2a90` |
@@ -75,6 +75,8 @@ Every listed row is fixed. [The check of the release](promise-check.md#the-final
 | `random_history.py --duration 120`, seeds 9411 to 9413 | Hold, with 458,659 compared results |
 | Records under faults, with both upstreams and protocols, upgrades and row level security | No wrong result. One run failed: with engines of 64 MiB, two tabs did not catch up |
 
+`livejoin bench --scale 0.25 --history-scale 0` passes at `5eb4787`.
+
 What remains:
 
 - [X11](bugs/X11-failed-tenant-condition.md) is unchanged, and now counts as a limit: PostgreSQL fails those queries too.
@@ -106,8 +108,8 @@ The adapted history has one small loss of coverage: no deploy lacks `allow_break
 ### Failover
 
 - Step 2: the second variant is not built. Inputs that only standbys read are still indexed at once, which probably is why command 4 falls behind before its fault.
-  Shedding has an end-to-end test for memory, and none for time. C5 stays open for views without a standby. The simulation ran 1,500 seeds, not 20,000.
-- Step 3: old tokens and many views for each user were not run under load. Recovery from a restart of all engines is bound by building views.
+  Shedding has an end-to-end test for memory, and none for time. C5 stays open for views without a standby. Seeds 0 to 19,999 of the simulation pass at `5eb4787`. Most rows have one run, not three seeds.
+- Step 3: at a full memory budget a tab can stay `stale` for minutes; [that find](promise-check.md#the-final-runs) has no test or confirmed cause. Old tokens and many views for each user were not run under load. Recovery from a restart of all engines is bound by building views.
 - Step 4: N151 and N471 are open.
 - Step 5: a new tab loses 5 s for each frozen gateway that it tries. The zones of a log shard's replicas are reported, not chosen. N200 and N831 are open.
 - `scripts/find-planted-bugs` was not run as a whole. Only 2 of 300 seeds detect `vote-with-lost-disk`.
@@ -154,5 +156,11 @@ All steps are built. A model that had read only the docs built an application, a
 
 ### Release
 
-Not started. `find-flaky-tests` has not run on most new tests. `free_a_few_large_values_that_updates_have_cleared` failed once, probably since its 2,000 commits
-outran the compaction; they are now paced.
+In a fresh clone of `5eb4787`, the README's `demo` serves its page. CI runs its other command in a fresh clone, and takes 19 minutes on 20 cores. `scripts/test --quick` takes 11 s on 32.
+`find-flaky-tests 6 3` passed on the 107 Rust tests that are new since `123c834`.
+
+- Step 1: each figure is one run, of a commit shortly before the final one. The upgrade of the engines was stopped after 9 of 12 machines. Twice the peak was not run, since one machine did not show it.
+  During the 35 minutes, memory grew from 60 to 92 GiB, of which the deploy explains 16.
+- Step 2: the records ran with at most 40,000 subscriptions, and without partitions or deploys on PostgreSQL. A source's crash while it applies a large transaction resets that table's subscriptions.
+- Step 3: only the peak and the 64 nodes have three pairs on the final engine code. `4f2c62b` was compared at scale 0.25, and Zero's figures are of `e651b66`.
+- Step 4: the guide has 8,300 words, but the reference still has 36,500. Three known issues from the last runs, saturated engines, surges and the upgrade of engines, have no expected failure.
