@@ -164,3 +164,10 @@ In a fresh clone of `5eb4787`, the README's `demo` serves its page. CI runs its 
 - Step 2: the records ran with at most 40,000 subscriptions, and without partitions or deploys on PostgreSQL. A source's crash while it applies a large transaction resets that table's subscriptions.
 - Step 3: only the peak and the 64 nodes have three pairs on the final engine code. `4f2c62b` was compared at scale 0.25, and Zero's figures are of `e651b66`.
 - Step 4: the guide has 8,300 words, but the reference still has 36,500. Three known issues from the last runs, saturated engines, surges and the upgrade of engines, have no expected failure.
+
+### Evidence that is missing
+
+- **Alternating runs** back only the bytes, the 64 nodes, and PostgreSQL's drain and copy ratios, each for the whole build and not for one change. The fault figures and `update_delay_ratio`
+  are mostly compared with the release's recorded figures.
+- **No independent test was aimed at** trailing standbys, paced moves, reads from the page cache, prefaulted huge pages, spread heartbeats, N780's budget, V4 or V9. The final records
+  ran on code that has them.
