@@ -17,6 +17,7 @@ mod full_join;
 mod functions;
 mod operator;
 mod order;
+mod overloads;
 mod parameter_types;
 mod query;
 mod recursion;
