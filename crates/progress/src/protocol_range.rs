@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 pub type ProtocolVersion = u8;
 
-/// `min` is the previous release's `max`, except that no build runs together with version 11. See docs/internals/compatibility.md.
-const SUPPORTED_RANGE: ProtocolRange = ProtocolRange { min: 12, max: 12 };
+/// `min` is the previous release's `max`. See docs/internals/compatibility.md.
+const SUPPORTED_RANGE: ProtocolRange = ProtocolRange { min: 12, max: 13 };
 
 /// Both bounds are inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
