@@ -6,11 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{DataType, Schema};
+use livejoin_progress::ProtocolVersion;
 use serde::Serialize;
 
-use crate::binder::BoundStatement;
+use crate::binder::{BoundStatement, Resolution};
 use crate::query_file::QueryText;
 use crate::referenced_columns::list_referenced_columns;
+
+/// The first cluster version whose fingerprints include the reference at which each definition applies.
+const TRACE_VERSION: ProtocolVersion = 13;
 
 /// BLAKE3 of a sequence of JSON values, truncated to 64 bits. Finding a query with a given hash takes 2^64 attempts.
 #[derive(Default)]
@@ -49,6 +53,41 @@ pub(crate) fn compute_signature_hash(text: &QueryText, statement: &BoundStatemen
 pub(crate) fn compute_fingerprint(schema: &Schema, text: &QueryText, statement: &BoundStatement) -> u64 {
     // A deployed constraint changes a query. One that a migration in PostgreSQL changes resets no client.
     let includes_constraints = !schema.settings.is_from_database;
+    let mut hasher = hash_statement(schema, text, statement, includes_constraints);
+    let definitions = BTreeSet::from_iter(statement.trace.iter().filter_map(Resolution::as_definition));
+    if schema.cluster_version < TRACE_VERSION || definitions.is_empty() {
+        definitions.into_iter().for_each(|definition| hasher.add_field(definition));
+        return hasher.compute_hash();
+    }
+    for resolution in &statement.trace {
+        match resolution {
+            Resolution::Type(data_type) if !includes_constraints => {
+                hasher.add_field(Resolution::Type(data_type.remove_constraints()));
+            }
+            resolution => hasher.add_field(resolution),
+        }
+    }
+    hasher.compute_hash()
+}
+
+/// Returns a hash of everything that the binder has taken from `schema` for the result. Other builds need not agree on it.
+pub(crate) fn compute_binding_hash(schema: &Schema, text: &QueryText, statement: &BoundStatement) -> u64 {
+    let mut hasher = hash_statement(schema, text, statement, true);
+    hasher.add_field(&statement.trace);
+    for (id, indexes) in list_referenced_columns(statement) {
+        let table = schema.get_table(id).expect("the binder resolved the table in this schema");
+        indexes.into_iter().for_each(|index| hasher.add_field(&table.columns[index].name));
+    }
+    hasher.compute_hash()
+}
+
+/// Hashes the text, the signature, and the referenced columns, collations and time zones.
+fn hash_statement(
+    schema: &Schema,
+    text: &QueryText,
+    statement: &BoundStatement,
+    includes_constraints: bool,
+) -> FieldHasher {
     let map_type =
         |data_type: &DataType| if includes_constraints { data_type.clone() } else { data_type.remove_constraints() };
     let mut hasher = FieldHasher::default();
@@ -74,8 +113,7 @@ pub(crate) fn compute_fingerprint(schema: &Schema, text: &QueryText, statement: 
     }
     hasher.add_field(BTreeSet::from_iter(statement.collations.iter().map(|collation| collation.get_fingerprint())));
     hasher.add_field((&statement.field_names, &statement.empty_table_names, statement.rounded_comparison_count));
-    statement.used_definitions.iter().for_each(|definition| hasher.add_field(definition));
-    hasher.compute_hash()
+    hasher
 }
 
 pub(crate) fn combine_fingerprints(query_fingerprint: u64, guard_fingerprint: u64) -> u64 {

@@ -9,12 +9,11 @@ use livejoin_data::{
 };
 use livejoin_progress::ProtocolVersion;
 use serde_json::value::RawValue;
-use sqlparser::tokenizer::Token;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::binder::{BoundStatement, DEFINITION_LINE_MIN, TokenProjection, bind_statement};
 use crate::error::{Result, SqlError, abbreviate_text, format_suggestion};
-use crate::fingerprint::{combine_fingerprints, compute_fingerprint, compute_signature_hash};
+use crate::fingerprint::{combine_fingerprints, compute_binding_hash, compute_fingerprint, compute_signature_hash};
 use crate::guard::check_optional_claim;
 use crate::limits::{GUARDED_ELEMENT_COUNT_MAX, PARAMETER_BYTES_MAX};
 use crate::optimizer::{PartitionChoice, build_plan};
@@ -23,7 +22,6 @@ use crate::query_file::QueryText;
 use crate::routing::assign_routings;
 use crate::scalar::ScalarExt;
 use crate::shapes::Shapes;
-use crate::tokens::fold_identifier;
 use crate::type_name::UserTypes;
 
 const CLAIM_PREFIX: &str = "jwt_";
@@ -45,7 +43,7 @@ pub struct Query {
     pub signature_hash: u64,
     /// A hash of what the plan depends on and the fingerprint omits, since it changes no result: table ids, partitioning, routings,
     /// and PostgreSQL's `NOT NULL`, type modifiers and enum labels. When only this changes, engines build the views again, and no client is reset.
-    /// It never leaves the process.
+    /// It includes the trace of the binder at every cluster version, and never leaves the process.
     pub plan_revision: u64,
     /// In the order of the encoded parameter row.
     pub parameters: Vec<Parameter>,
@@ -126,6 +124,7 @@ impl Query {
         let statement = bind_statement(schema, user_types, &text.tokens)?;
         text.defaults.iter().try_for_each(|declaration| check_optional_claim(&statement, declaration))?;
         let fingerprint = compute_fingerprint(schema, text, &statement);
+        let binding_hash = compute_binding_hash(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
         let token_projections = statement.token_projections.clone();
         let unqualified_table_locations = statement.unqualified_table_locations.clone();
@@ -167,7 +166,7 @@ impl Query {
             settings: schema.settings.clone(),
         };
         text.defaults.iter().try_for_each(|declaration| query.add_default(declaration))?;
-        query.plan_revision = query.compute_plan_revision(schema, text);
+        query.plan_revision = query.compute_plan_revision(schema, binding_hash);
         Ok(query)
     }
 
@@ -179,13 +178,15 @@ impl Query {
     }
 
     /// Returns whether the views of `previous`, which has the same fingerprint, can keep running for this query.
+    ///
+    /// Within a cluster version the plans are not compared: a column that no query reads renumbers their variables.
     pub fn has_same_plan(&self, previous: &Self) -> bool {
         self.plan_revision == previous.plan_revision
             && (self.cluster_version == previous.cluster_version
                 || self.list_plans().eq(previous.list_plans()) && self.partition_value == previous.partition_value)
     }
 
-    fn compute_plan_revision(&self, schema: &Schema, text: &QueryText) -> u64 {
+    fn compute_plan_revision(&self, schema: &Schema, binding_hash: u64) -> u64 {
         let mut columns = Vec::new();
         for (table_id, indexes) in self.list_used_columns() {
             let table = schema.get_table(table_id).expect("the plan was built from this schema");
@@ -196,21 +197,10 @@ impl Query {
                 }),
             );
         }
-        // An enum comes from a column, or from a cast that names it.
-        let is_named = |name: &str| {
-            text.tokens.iter().any(|token| {
-                matches!(&token.token, Token::Word(word) if name.trim_end_matches('"').ends_with(&*fold_identifier(&word.value, word.quote_style)))
-            })
-        };
-        let types = schema.tables.iter().flat_map(|table| &table.columns).map(|column| &column.data_type);
-        let named_enums: BTreeSet<_> = types
-            .map(|data_type| data_type.get_element_type().unwrap_or(data_type))
-            .filter(|data_type| matches!(data_type, DataType::Enum(enum_type) if is_named(&enum_type.name)))
-            .collect();
         let partition_parameters = self.partition_value.iter().flat_map(Scalar::list_variables);
         let partition_parameters = Vec::from_iter(partition_parameters.map(Variable::get_index));
         xxh3_64(
-            &serde_json::to_vec(&(columns, named_enums, partition_parameters, self.get_inputs(PartitionId(0))))
+            &serde_json::to_vec(&(binding_hash, columns, partition_parameters, self.get_inputs(PartitionId(0))))
                 .expect("a type has no map"),
         )
     }

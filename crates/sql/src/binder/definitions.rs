@@ -3,8 +3,6 @@
 //! A policy becomes a condition of the table's own block. An error is raised only for a row that passes every condition, so
 //! no expression of the query can report a value of a hidden row.
 
-use std::collections::BTreeSet;
-
 use livejoin_data::{ObjectName, Policy, Restriction, ViewDefinition};
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use sqlparser::parser::{Parser, ParserError};
@@ -44,8 +42,6 @@ pub(super) struct Inlining<'a> {
     /// The descriptions of the definitions that enclose the current construct, each with its reading role.
     open_definitions: Vec<(String, Option<&'a str>)>,
     definition_count: usize,
-    /// The JSON form of each definition that the result depends on.
-    pub used_definitions: BTreeSet<String>,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
 }
@@ -120,10 +116,6 @@ impl<'a> Binder<'a> {
         check_syntax_settings(tokens, &self.schema.settings)?;
         check_refused_syntax(tokens)?;
         run_with_syntax_stack(tokens, || bind(self, parse_tokens(tokens, parse)?))
-    }
-
-    pub(super) fn record_definition(&mut self, definition: impl serde::Serialize) {
-        self.inlining.used_definitions.insert(serde_json::to_string(&definition).expect("a definition has no map"));
     }
 
     /// Returns `parts` with the schema that the search path of the enclosing function selects, if it has one.

@@ -106,7 +106,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             }
             Expr::Interval(_) => bail!(location, "put the unit inside the quotes, as in INTERVAL '1 day'"),
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-                self.bind_cast(expr, &self.resolve_type(data_type)?)
+                let data_type = self.resolve_type(data_type)?;
+                self.bind_cast(expr, &data_type)
             }
             Expr::Array(ast::Array { elem, named: true }) => {
                 let elements = self.bind_expressions(elem)?;
@@ -231,12 +232,13 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         }
     }
 
-    fn resolve_type(&self, data_type: &ast::DataType) -> Result<DataType> {
+    fn resolve_type(&mut self, data_type: &ast::DataType) -> Result<DataType> {
         // PostgreSQL prints a literal that is compared with `current_user` as a `name`.
         if self.binder.inlining.is_in_definition() && data_type.to_string() == "name" {
             return Ok(DataType::Text);
         }
         parse_type_name(&data_type.to_string(), self.binder.user_types)
+            .map(|data_type| self.binder.record_type(data_type))
             .map_err(|error| SqlError { location: self.binder.location, ..error })
     }
 

@@ -219,6 +219,7 @@ impl Binder<'_> {
             bail!(location, "table \"{name}\" does not exist{suggestion}");
         };
         self.count_relation(location)?;
+        self.record_table(table);
         if let [part] = &object_name.0[..] {
             self.unqualified_table_locations.extend(part.as_ident().map(|ident| ident.span.start));
         }

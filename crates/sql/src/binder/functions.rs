@@ -81,6 +81,10 @@ fn tokenize_body(function: &FunctionDefinition) -> Result<Vec<TokenWithSpan>> {
 }
 
 impl<'a> Binder<'a> {
+    fn resolve_declared_type(&mut self, type_name: &str) -> Result<DataType> {
+        self.resolve_signature_type(type_name).map(|data_type| self.record_type(data_type))
+    }
+
     /// Passes the body of `call` to `bind`, with its arguments in scope.
     fn bind_function_body<T>(
         &mut self,
@@ -188,18 +192,18 @@ impl<'a> Binder<'a> {
     }
 
     fn list_result_columns(
-        &self,
+        &mut self,
         function: &FunctionDefinition,
         default_name: &str,
     ) -> Result<Vec<(String, DataType)>> {
         if !function.columns.is_empty() {
             let columns = function.columns.iter();
-            return columns.map(|it| Ok((it.name.clone(), self.resolve_signature_type(&it.type_name)?))).collect();
+            return columns.map(|it| Ok((it.name.clone(), self.resolve_declared_type(&it.type_name)?))).collect();
         }
         let table_key = parse_name(&function.return_type).and_then(|it| crate::names::find_table_key(self.schema, &it));
         Ok(match table_key.and_then(|key| self.schema.find_table(&key)) {
             Some(table) => table.list_columns().map(|(_, it)| (it.name.clone(), it.data_type.clone())).collect(),
-            None => vec![(default_name.to_owned(), self.resolve_signature_type(&function.return_type)?)],
+            None => vec![(default_name.to_owned(), self.resolve_declared_type(&function.return_type)?)],
         })
     }
 }
@@ -239,7 +243,7 @@ impl<'a> ExpressionBinder<'_, 'a> {
                 Some(value) => value,
                 None => self.bind_default(parameter.default.as_deref().expect("assign_arguments has checked it"))?,
             };
-            let data_type = self.binder.resolve_signature_type(&parameter.type_name)?;
+            let data_type = self.binder.resolve_declared_type(&parameter.type_name)?;
             let value = self.check_resolved(coerce_implicitly(value, &data_type))?;
             arguments.values.push((parameter.name.clone(), value));
         }
@@ -287,7 +291,7 @@ impl<'a> ExpressionBinder<'_, 'a> {
                     binder.binder.variables.build_reference(column)
                 }
             };
-            convert_value(value, &binder.resolve_signature_type(&function.return_type)?, binder)
+            convert_value(value, &binder.resolve_declared_type(&function.return_type)?, binder)
         })?;
         self.items.append(&mut block.items);
         if !function.is_strict || function.parameters.is_empty() {

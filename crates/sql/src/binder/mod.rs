@@ -28,6 +28,7 @@ mod set_functions;
 mod settings;
 mod subquery;
 mod syntax;
+mod trace;
 mod whole_row;
 mod window;
 
@@ -54,6 +55,7 @@ use self::refused_syntax::check_refused_syntax;
 use self::scope::Scope;
 use self::settings::{bind_block_settings, check_syntax_settings};
 pub(crate) use self::syntax::flatten_chain;
+pub(crate) use self::trace::Resolution;
 use self::whole_row::WholeRows;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
@@ -83,8 +85,8 @@ pub(crate) struct BoundStatement {
     pub unqualified_table_locations: BTreeSet<Location>,
     /// The number of operands that are rounded like the elements of an array of a domain.
     pub rounded_comparison_count: usize,
-    /// The JSON form of each view, function and policy that the result depends on.
-    pub used_definitions: BTreeSet<String>,
+    /// What each name has resolved to, in the order of binding.
+    pub trace: Vec<Resolution>,
     /// By the name of each parameter that holds a part of the token.
     pub token_projections: BTreeMap<String, TokenProjection>,
 }
@@ -171,7 +173,7 @@ fn bind_syntax_tree(
     let projections = binder.token_projections.into_iter().filter(|(_, (variable, _))| is_parameter(variable));
     Ok(BoundStatement {
         token_projections: projections.map(|(name, (_, projection))| (name[1..].to_owned(), projection)).collect(),
-        used_definitions: binder.inlining.used_definitions,
+        trace: binder.trace,
         variables: binder.variables,
         block: query.block,
         columns,
@@ -273,6 +275,7 @@ struct Binder<'a> {
     clock: ClockUses,
     whole_rows: WholeRows,
     inlining: definitions::Inlining<'a>,
+    trace: Vec<Resolution>,
     token_projections: claims::TokenProjections,
     /// The result of `list_token_parameters`, after a pass that infers types.
     token_parameters: Vec<VariableInfo>,
@@ -310,6 +313,7 @@ impl<'a> Binder<'a> {
         inlining.context.current_role = schema.definitions.subscriber.as_ref().map(|subscriber| &*subscriber.role);
         Self {
             inlining,
+            trace: Vec::new(),
             token_projections: BTreeMap::new(),
             token_parameters: Vec::new(),
             schema,
