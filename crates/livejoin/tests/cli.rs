@@ -220,6 +220,20 @@ fn refuse_the_manifest_in_a_copy_of_a_running_cluster() {
 }
 
 #[test]
+fn send_no_admin_token_to_the_proxy_of_the_environment() {
+    let project = Project::create();
+    let _cluster = project.start_cluster(UP_COMMAND_LINE);
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let proxy_url = format!("http://{}", proxy.local_addr().unwrap());
+    for (command_line, variable) in [("status", "http_proxy"), ("deploy --app .", "ALL_PROXY")] {
+        let output = project.build_command(command_line).env(variable, &proxy_url).output().unwrap();
+        assert!(proxy.accept().is_err(), "{command_line} has connected to {variable}");
+        assert!(output.status.success(), "{command_line}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[test]
 fn read_a_secret_from_a_file_and_refuse_it_as_an_argument() {
     let secret = "a-test-secret-of-at-least-32-bytes";
     let project = Project::create();

@@ -1,10 +1,11 @@
 //! How an operator's command reaches the HTTP endpoints of a cluster.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use livejoin_runtime::build_client_tls_config;
-use reqwest::Client;
+use reqwest::{Client, Url};
 use tokio_rustls::rustls::ClientConfig;
 
 use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
@@ -67,9 +68,20 @@ impl ConnectionOptions {
             // Loading the system's certificates fails on a machine that has none.
             builder = builder.tls_certs_only([]);
         }
+        if !urls.iter().all(|url| can_use_proxy(url)) {
+            builder = builder.no_proxy();
+        }
         let admin_token = read_secret(&data_directory, ADMIN_TOKEN_VARIABLE)?;
         Ok(Connection { client: builder.build()?, urls, admin_token })
     }
+}
+
+/// Returns whether a proxy of the environment could reach `url` without seeing the admin token.
+fn can_use_proxy(url: &str) -> bool {
+    let is_local = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|it| it.is_loopback())
+    };
+    Url::parse(url).is_ok_and(|url| url.scheme() == "https" && !url.host_str().is_some_and(is_local))
 }
 
 /// Returns a configuration that trusts only the file of `--ca-certificate`.
