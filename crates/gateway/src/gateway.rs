@@ -408,10 +408,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         self.services.log_tag = context.log_tag;
         self.services.engines.log.context_version = context.version;
         // One context may stand for several deploys, whose queries and guards are unknown.
-        let is_successor = |current: &LogContext| {
-            context.previous_deploy_version <= current.version && context.timelines == current.timelines
-        };
-        if !self.context.as_ref().is_some_and(is_successor) {
+        let has_all_deploys = self.context.as_ref().is_some_and(|it| context.previous_deploy_version <= it.version);
+        if !has_all_deploys {
+            self.services.engines.log.known_deploys_start = context.version;
+        }
+        if !has_all_deploys || self.context.as_ref().is_some_and(|it| context.timelines != it.timelines) {
             self.services.engines.log.known_history_start = context.version;
         }
         if is_deploy || self.services.timelines != context.timelines {

@@ -7,6 +7,9 @@ pub struct KnownLog {
     pub context_version: Version,
     /// From this version on, the log has no fork or gap, and every deploy has been adopted. No result is sent below it.
     pub known_history_start: Version,
+    /// Below this version, the log may have deploys that were not adopted. A guard may not have applied there, or may
+    /// have read a waiting table, so its denial proves nothing.
+    pub known_deploys_start: Version,
     pub(super) timelines: TimelineHistory,
 }
 
@@ -15,6 +18,7 @@ impl KnownLog {
         Self {
             context_version: Version::INITIAL,
             known_history_start: Version::INITIAL,
+            known_deploys_start: Version::INITIAL,
             timelines: TimelineHistory::default(),
         }
     }

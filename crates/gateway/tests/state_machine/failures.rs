@@ -33,6 +33,49 @@ fn ignore_a_failure_below_the_version_of_a_connection_or_resume_token() {
     [resuming, connected].into_iter().for_each(|client| cluster.assert_current(client));
 }
 
+/// Has the gateway adopt two deploys, between which `table` waits, or only their last context. Returns a version between them.
+fn pass_table_wait(cluster: &mut Cluster, table: Table, is_context_merged: bool) -> Version {
+    cluster.log.set_waiting_table(Some(table));
+    let inexact_version = cluster.commit_change(1);
+    cluster.run_for_ms(if is_context_merged { 0 } else { 5 });
+    cluster.stall_list(0);
+    cluster.log.set_waiting_table(None);
+    cluster.run_for_ms(5);
+    inexact_version
+}
+
+#[test]
+fn ignore_a_failure_at_a_version_at_which_its_table_waits() {
+    for is_context_merged in [false, true] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        let inexact_version = pass_table_wait(&mut cluster, Table::Items, is_context_merged);
+        fail_view(&mut cluster, inexact_version);
+        cluster.clear_stalls();
+        cluster.commit_change(0);
+        cluster.run_for_ms(100);
+        assert_eq!(cluster.clients[client].errors, [], "merged: {is_context_merged}");
+        cluster.assert_current(client);
+    }
+}
+
+#[test]
+fn ignore_a_denial_at_a_version_at_which_the_table_of_the_guard_waits() {
+    for keeps_access in [true, false] {
+        let mut cluster = Cluster::start();
+        cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+        let client = cluster.add_client(&[("private_items", 0)]);
+        cluster.log.set_waiting_table(Some(Table::Members));
+        cluster.commit_rows(Table::Members, 0, &[]);
+        cluster.commit_rows(Table::Members, 0, if keeps_access { &[(1, [0, 0])] } else { &[] });
+        cluster.log.set_waiting_table(None);
+        cluster.commit_change(0);
+        cluster.run_for_ms(100);
+        assert_eq!(cluster.clients[client].errors.is_empty(), keeps_access);
+        cluster.assert_current(client);
+    }
+}
+
 #[test]
 fn ignore_an_unsent_failure_that_a_rewind_discarded() {
     let mut cluster = Cluster::start();

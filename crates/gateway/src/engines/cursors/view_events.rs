@@ -8,7 +8,7 @@ use livejoin_protocol::view::{FetchKind, ResetReason, ResultChange};
 
 use super::compaction::Compactions;
 use super::cursor::{CursorState, Failure};
-use super::{CursorContext, CursorTable};
+use super::{CursorContext, CursorTable, create_fetch_request};
 use crate::engines::views::Delta;
 use crate::engines::{CursorId, LinkKey, ViewKey};
 use crate::subjects::CHARGED_BYTES_MIN;
@@ -49,7 +49,9 @@ impl ViewReaders<'_> {
             if forced_reset.is_some() {
                 cursor.start.forced_reset = forced_reset;
                 table.start_fetch(context, id);
-            } else if cursor.start.lower_resume_version(kind, &context.log.timelines) {
+            } else if cursor.start.lower_resume_version(kind, &context.log.timelines)
+                || cursor.is_active_guard() && change.row_count == 0 && version < context.log.known_deploys_start
+            {
                 table.start_fetch(context, id);
             } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {
                 cursor.state = CursorState::Diverged;
@@ -159,20 +161,47 @@ impl ViewReaders<'_> {
                 CursorState::Attached { version: answer_version, .. } => *answer_version < version,
                 CursorState::Fetching { .. } | CursorState::Suspended { .. } => false,
             };
-            if cursor.is_active_guard() && is_below {
+            if !(cursor.is_active_guard() && is_below) {
+                continue;
+            }
+            if version >= self.context.log.known_deploys_start {
                 self.table.fail_cursor(&mut self.context, id, failure.clone());
+            } else if cursor.get_attached_version().is_some() {
+                self.table.detach_cursor(&mut self.context, id);
+                self.table.resume_cursor(&mut self.context, id);
             }
         }
     }
 
+    /// A failure is a result at a version, so it ends only the cursors that could have delivered rows at that version.
+    /// The others fetch again.
     pub fn fail_view(&mut self, failure: Failure) {
         let failure = Arc::new(failure);
+        let mut retried_cursors = Vec::new();
         for id in self.list_cursors() {
-            self.table.fail_cursor(&mut self.context, id, failure.clone());
+            if self.table[id].get_failure().is_none() {
+                retried_cursors.extend((failure.version < self.get_lowest_version(id)).then_some(id));
+                self.table.fail_cursor(&mut self.context, id, failure.clone());
+            }
         }
         self.context.views.close_view(self.context.links, self.key);
-        for id in self.list_cursors() {
-            self.table.retry_failed_cursor(&mut self.context, id, self.table[id].start.minimum_version);
-        }
+        retried_cursors.into_iter().for_each(|id| self.table.start_fetch(&mut self.context, id));
+    }
+
+    /// Returns the lowest version at which the view's result applies to the cursor.
+    fn get_lowest_version(&mut self, id: CursorId) -> Version {
+        let (cursor, CursorContext { views, log, .. }) = (&self.table[id], &mut self.context);
+        let version = match cursor.state {
+            CursorState::Attached { version, .. } => version,
+            CursorState::Fetching { request_id } => {
+                views
+                    .find_fetch_mut(self.key, request_id)
+                    .expect("the cursor's fetch is pending")
+                    .request
+                    .minimum_version
+            }
+            _ => create_fetch_request(&cursor.start, log.context_version).minimum_version,
+        };
+        version.max(log.known_history_start)
     }
 }

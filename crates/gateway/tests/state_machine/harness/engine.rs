@@ -1,6 +1,7 @@
 //! A model engine, which serves the view protocol from the model log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -158,13 +159,14 @@ impl MockLink {
         let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
         if self.context_index.replace(record.context_index) != Some(record.context_index) {
             let (timelines, application) = (record.timelines.clone(), record.application.encode().into());
-            let previous_index = log.records[record.context_index.saturating_sub(1)].context_index;
+            let pairs = log.records[..=engine.record_index].windows(2);
+            let mut deploys = pairs.filter(|pair| !Rc::ptr_eq(&pair[0].application, &pair[1].application));
             let context = LogContext {
                 log_tag: log.tag,
                 version: record.version,
                 timelines,
                 application,
-                previous_deploy_version: log.records[previous_index].version,
+                previous_deploy_version: deploys.nth_back(1).map_or(log.records[0].version, |pair| pair[1].version),
                 is_following_log: !engine.is_cut_off,
                 has_writer: upstream.get_writer_status().is_some(),
             };
