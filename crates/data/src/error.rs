@@ -1,8 +1,10 @@
 //! Errors of type resolution and of evaluation. Messages follow PostgreSQL's.
 
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 use bumpalo::Bump;
+use regex::Regex;
 
 use crate::{DataType, EncodedValue, build_unreadable};
 
@@ -55,31 +57,17 @@ impl EvaluationError {
         Self::from_messages(message, redacted_message)
     }
 
-    /// Returns the error without the operands that its message quotes.
+    /// Returns the message without its operands, or `None` if it has none. A client gets only this, since no plan proves
+    /// that its subscriber may read the row of an operand.
     #[cold]
-    pub fn redact_values(self) -> Self {
-        let Some(kind) = self.find_redacted_message() else { return self };
-        let reason = "the value is omitted, because it may belong to a row that the query's conditions exclude";
-        Self::from_messages(&format!("{kind}; {reason}"), "")
-    }
-
-    /// Returns the error of a row for which a second condition has failed with `other`. That condition might have
-    /// excluded the row, so the result quotes no value, unless both errors are the same.
-    #[cold]
-    pub fn combine_with(self, other: Self) -> Self {
-        if self.to_string() == other.to_string() { self } else { self.redact_values() }
-    }
-
-    /// Returns a replacement for a message that may contain an operand, which is always quoted text or a number.
-    fn find_redacted_message(&self) -> Option<&str> {
-        let (message, replacement) = match self {
-            Self::DivisionByZero => return None,
-            Self::Propagated(messages) => return Some(&*messages.redacted_message).filter(|it| !it.is_empty()),
-            Self::OutOfRange(message) => (message, "a value is out of range"),
-            Self::InvalidInput(message) => (message, "invalid input for a cast"),
-            Self::InvalidArgument(message) => (message, "invalid argument for a function or operator"),
-        };
-        message.contains(|character: char| character == '"' || character.is_ascii_digit()).then_some(replacement)
+    pub fn find_redacted_message(&self) -> Option<String> {
+        match self {
+            Self::DivisionByZero => None,
+            Self::Propagated(messages) => Some(messages.redacted_message.to_string()).filter(|it| !it.is_empty()),
+            Self::OutOfRange(message) | Self::InvalidInput(message) | Self::InvalidArgument(message) => {
+                redact_operands(message)
+            }
+        }
     }
 
     #[cold]
@@ -102,6 +90,13 @@ impl EvaluationError {
     pub(crate) fn from_argument(message: impl Display) -> Self {
         Self::InvalidArgument(message.to_string().into())
     }
+}
+
+/// Returns `None` if `message` has no operand. An operand is a separate number, or quoted text that may contain quotes.
+pub fn redact_operands(message: &str) -> Option<String> {
+    static OPERAND: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"(?s)".*"|(?<space>^| )-?\d[\w.+-]*"#).expect("the pattern is constant"));
+    OPERAND.is_match(message).then(|| OPERAND.replace_all(message, "${space}...").into_owned())
 }
 
 /// Shortens `input` for quotation in an error message.

@@ -49,7 +49,7 @@ pub use datum::{Datum, Interval, Value};
 pub use definitions::{
     Definitions, FunctionDefinition, FunctionParameter, Policy, Restriction, Subscriber, ViewDefinition,
 };
-pub use error::{EvaluationError, TypeError};
+pub use error::{EvaluationError, TypeError, redact_operands};
 pub use expr::{
     CollatedFunction, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly, find_common_type,
     is_builtin_function, resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default,

@@ -29,6 +29,12 @@ pub enum ViewError {
 }
 
 impl ViewError {
+    /// Returns the message for clients, which has no value of any row. `Display` is for the operator's log.
+    pub fn get_client_message(&self) -> String {
+        let redacted_message = if let Self::Evaluation(error) = self { error.find_redacted_message() } else { None };
+        redacted_message.map_or_else(|| self.to_string(), |it| format!("{it} (the engine's log has the values)"))
+    }
+
     /// Returns the error code of the client protocol.
     pub fn get_code(&self) -> &'static str {
         match self {

@@ -201,11 +201,11 @@ impl<'a> Environment<'a> {
         location.read_source(self.tuple.get(location.source as usize).unwrap_or(self.binding))
     }
 
-    /// Fails with the combination of the error values at `locations`.
+    /// Fails with the first error value at `locations`.
     #[inline]
     pub fn check_values(self, locations: &[Location]) -> Result<(), EvaluationError> {
-        let errors = locations.iter().map(|&location| self.read(location)).filter(|value| value.is_unreadable());
-        errors.filter_map(|value| value.try_decode().err()).reduce(EvaluationError::combine_with).map_or(Ok(()), Err)
+        let mut errors = locations.iter().map(|&location| self.read(location)).filter(|value| value.is_unreadable());
+        errors.try_for_each(|value| value.try_decode().map(drop))
     }
 
     #[inline]

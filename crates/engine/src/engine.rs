@@ -410,7 +410,7 @@ impl Engine {
         replica.dataflow.set_overdue_version(overdue_version);
         let history_bytes_max = self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max);
         replica.advance_standbys(committed, history_bytes_max, now);
-        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
+        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT, environment.get_time());
         self.fetches.are_updates_behind = is_behind;
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
@@ -538,7 +538,7 @@ impl Node for Engine {
         // These rounds are short and start no fetch, since the log is read only between polls.
         for _ in 0..READ_ROUND_COUNT_MAX {
             let Some(replica) = self.replica.as_mut().filter(|_| has_read_rows) else { break };
-            replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT);
+            replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT, environment.get_time());
             has_read_rows = self.exchange_reads(environment);
         }
         if let Some(EngineReplica { cost_meter, dataflow, views, metrics, .. }) = &mut self.replica {

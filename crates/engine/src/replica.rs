@@ -374,7 +374,7 @@ impl EngineReplica {
     }
 
     /// Runs the plans whose inputs are complete, for about `row_count` rows. Returns whether work remains.
-    pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways, row_count: usize) -> bool {
+    pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways, row_count: usize, now: Instant) -> bool {
         let Self { dataflow, backlog, views, cost_meter, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
         let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
@@ -402,7 +402,7 @@ impl EngineReplica {
                 let committed_version = reader.get_committed_frontier().get_complete_version();
                 let version = if views.is_view_constant(id) { committed_version } else { version };
                 metrics.failed_views.inc();
-                let cause = EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
+                let cause = views.get_view_query(id).report_failure(version, &error, now);
                 views.end_view(gateways, id, &cause);
             }
             ViewEvent::Failed { .. } | ViewEvent::Invalidated => {

@@ -1,9 +1,10 @@
 //! Connects the dataflow's views to the gateways that have opened them.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use livejoin_data::PartitionId;
-use livejoin_dataflow::{Delta, PlanId, ViewId};
+use livejoin_dataflow::{Delta, PlanId, ViewError, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
 use livejoin_sql::{Application, Query};
@@ -13,6 +14,9 @@ use smallvec::SmallVec;
 use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
 use crate::recent_events::{EventChain, RecentEvent, RecentEvents};
+
+/// The shortest time between two logged failures of one query.
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SubscriberState {
@@ -51,6 +55,18 @@ pub(crate) struct QueryState {
     pub encoded_bytes: u64,
     /// The rows that the metric of processed rows has counted.
     pub exported_row_count: u64,
+    failure_logged_at: Option<Instant>,
+}
+
+impl QueryState {
+    /// Returns what the subscribers learn of `error`. Its values go only to the log.
+    pub fn report_failure(&mut self, version: Version, error: &ViewError, now: Instant) -> EndCause {
+        if self.failure_logged_at.is_none_or(|time| now >= time + FAILURE_LOG_INTERVAL) {
+            self.failure_logged_at = Some(now);
+            tracing::warn!(query = self.query.name, %version, error = error.to_string(), "a view has failed");
+        }
+        EndCause::Failed { version, code: error.get_code().to_owned(), message: error.get_client_message() }
+    }
 }
 
 impl QueryState {
@@ -114,6 +130,7 @@ impl Views {
                 encoded_row_count: 0,
                 encoded_bytes: 0,
                 exported_row_count: 0,
+                failure_logged_at: None,
             });
             self.queries.insert(
                 query.fingerprint,
@@ -124,6 +141,11 @@ impl Views {
 
     pub fn get_query(&mut self, fingerprint: u64) -> &mut QueryState {
         self.queries.get_mut(&fingerprint).expect("a view ends before its query is removed")
+    }
+
+    pub fn get_view_query(&mut self, id: ViewId) -> &mut QueryState {
+        let fingerprint = get_view(&mut self.views, id).fingerprint;
+        self.get_query(fingerprint)
     }
 
     /// Returns whether the view reads no table, so that it has the same result or failure at every version.

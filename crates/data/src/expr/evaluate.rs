@@ -119,15 +119,6 @@ impl<C> Expr<C> {
         Ok(None)
     }
 
-    /// A test that reads several columns or parameters may be the one that selects a tenant's rows, so its `error` may
-    /// be that of any tenant's row.
-    #[cold]
-    fn redact_test_error(&self, error: EvaluationError) -> EvaluationError {
-        let mut column_count = 0;
-        self.visit_columns(&mut |_, _| column_count += 1);
-        if self.data_type == DataType::Boolean && column_count > 1 { error.redact_values() } else { error }
-    }
-
     #[cold]
     fn is_comparison_with_null<'a, V: ColumnValue<'a>>(
         &'a self,
@@ -145,11 +136,7 @@ impl<C> Expr<C> {
     ) -> Result<Truth> {
         match self.as_call() {
             Some((Function::Compare(comparison), [left, right])) => {
-                let redact_error = |error| self.redact_test_error(error);
-                let values = (
-                    left.evaluate(get_column, arena).map_err(redact_error)?,
-                    right.evaluate(get_column, arena).map_err(redact_error)?,
-                );
+                let values = (left.evaluate(get_column, arena)?, right.evaluate(get_column, arena)?);
                 Ok(comparison.apply(values.0, values.1, &left.data_type))
             }
             Some((connective @ (Function::And | Function::Or), operands)) => {
@@ -183,14 +170,13 @@ impl<C> Expr<C> {
             }
             (Function::Array, _) => collect_array(values, arena),
             _ => {
-                let redact_error = |error| self.redact_test_error(error);
                 let mut datums = SmallVec::<[Datum<'a>; 4]>::new();
                 if let (Function::Any(_) | Function::All(_), [left, list]) = (function, arguments) {
-                    datums.push(left.evaluate(get_column, arena).map_err(redact_error)?);
-                    datums.push(list.evaluate_list(get_column, arena).map_err(redact_error)?);
+                    datums.push(left.evaluate(get_column, arena)?);
+                    datums.push(list.evaluate_list(get_column, arena)?);
                 } else {
                     for value in values {
-                        datums.push(value.map_err(redact_error)?);
+                        datums.push(value?);
                     }
                 }
                 let argument_type = arguments.first().map_or(&DataType::Unknown, |argument| &argument.data_type);
@@ -279,18 +265,11 @@ fn combine_truths(truths: impl Iterator<Item = Result<Truth>>, decisive_value: b
 /// As [`combine_truths`], but fails only if no operand has `decisive_value`.
 #[inline]
 fn combine_operands(mut truths: impl Iterator<Item = Result<Truth>>, decisive_value: bool) -> Result<Truth> {
-    let mut error = match combine_truths(&mut truths, decisive_value) {
+    let error = match combine_truths(&mut truths, decisive_value) {
         Ok(truth) => return Ok(truth),
         Err(error) => error,
     };
-    for truth in truths {
-        match truth {
-            Ok(truth) if truth == Some(decisive_value) => return Ok(truth),
-            Ok(_) => {}
-            Err(other_error) => error = error.combine_with(other_error),
-        }
-    }
-    Err(error)
+    truths.find(|truth| *truth == Ok(Some(decisive_value))).unwrap_or(Err(error))
 }
 
 impl Comparison {

@@ -122,7 +122,6 @@ impl AggregateDefinition {
         if matches!(is_selected, Ok(false)) {
             return Ok(None);
         }
-        // The error of an undecided row comes first, since the other expressions may quote its values.
         if !self.checked_locations.is_empty() {
             environment.check_values(&self.checked_locations)?;
         }

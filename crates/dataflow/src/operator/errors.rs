@@ -60,8 +60,7 @@ impl RowErrors {
     }
 }
 
-/// The columns of a tuple that an error replaces. No condition on them can then exclude the row, so the error is
-/// redacted.
+/// The columns of a tuple that an error replaces. No condition on them can then exclude the row.
 #[derive(Clone)]
 pub(crate) struct ErrorColumns {
     /// The number of sources in the tuple.
@@ -78,7 +77,7 @@ impl ErrorColumns {
     #[cold]
     pub fn replace_values(&self, tuple: &[Source], error: EvaluationError) -> Tuple {
         let arena = Bump::new();
-        let error = error.redact_values().encode(&arena);
+        let error = error.encode(&arena);
         let mut result = copy_tuple(tuple);
         for (index, source) in tuple.iter().enumerate() {
             let mut values: Vec<_> = source.iter().flat_map(|row| row.get_values().iter_encoded()).collect();

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{EncodedValue, EvaluationError, Row, Table, append_text};
+use livejoin_data::{EncodedValue, EvaluationError, Row, Table, append_text, redact_operands};
 
 use super::Context;
 use super::errors::{RowMapper, append_result};
@@ -56,5 +56,6 @@ fn create_error(table: &Table, row: &StoredRow, column: u32) -> EvaluationError 
         format!("column \"{}\" of table \"{}\" cannot be read", table.columns[column as usize].name, table.name);
     let cause = row.get_column(column).get_unreadable_cause().unwrap_or_default();
     let message = format!("{prefix} in the row with key ({})=({}): {cause}", names.join(", "), values.join(", "));
-    EvaluationError::from_messages(&message, &prefix)
+    let redacted_cause = redact_operands(cause).unwrap_or_else(|| cause.to_owned());
+    EvaluationError::from_messages(&message, &format!("{prefix}: {redacted_cause}"))
 }

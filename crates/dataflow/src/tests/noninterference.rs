@@ -218,7 +218,32 @@ fn quote_no_value_of_a_row_whose_error_hides_its_tenant() {
         let messages = list_error_messages(sql);
         assert!(messages.len() == 1 && !messages[0].contains("title"), "{sql}: {messages:?}");
     }
-    assert!(list_error_messages("SELECT id FROM issues ORDER BY title::int LIMIT 5")[0].contains("title"));
+}
+
+/// Every title starts with `title`.
+#[test]
+fn quote_no_stored_value_in_any_operator_or_function() {
+    let casts = ["int", "numeric", "float8", "boolean", "uuid", "date", "timestamptz", "interval", "jsonb", "int[]"];
+    let calls = [
+        "date_trunc(title, date '2024-01-01')",
+        "timestamptz '2024-01-01' AT TIME ZONE title",
+        "('\"' || title || '\"\n\"' || title)::int",
+    ];
+    let statements = [
+        "SELECT $ FROM issues",
+        "SELECT id FROM issues WHERE ($) IS NULL OR team_id = -1",
+        "SELECT count($) FROM issues",
+        "SELECT lag($) OVER (ORDER BY id) FROM issues",
+        "SELECT (SELECT $ FROM issues WHERE id = 1)",
+    ];
+    for expression in casts.map(|name| format!("title::{name}")).into_iter().chain(calls.map(str::to_owned)) {
+        for sql in statements.map(|statement| statement.replace('$', &expression)) {
+            let messages = list_error_messages(&sql);
+            assert!(messages.len() == 1 && !messages[0].contains("title"), "{sql}: {messages:?}");
+        }
+    }
+    let expected = "value ... is out of range for type smallint (the engine's log has the values)";
+    assert_eq!(list_error_messages("SELECT (id + 77777)::text::smallint FROM issues"), [expected]);
 }
 
 /// Issue 1 is not in project 2, but its failed value decides the result. PostgreSQL fails too, with every plan.
@@ -239,7 +264,7 @@ fn list_error_messages(sql: &str) -> Vec<String> {
     let mut messages = Vec::new();
     let mut add_message = |_, event: ViewEvent<'_>| {
         if let ViewEvent::Failed { error, .. } = event {
-            messages.push(error.to_string());
+            messages.push(error.get_client_message());
         }
     };
     while project.dataflow.step(&|_| Frontier::after(Version::INITIAL), usize::MAX, &mut add_message) {}

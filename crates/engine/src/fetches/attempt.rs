@@ -161,8 +161,8 @@ impl<'a, 'context> Attempt<'a, 'context> {
             }
             Err(DataflowError::Failed(error)) => {
                 let version = reader.get_committed_frontier().get_complete_version();
-                let (code, message) = (error.get_code().to_owned(), error.to_string());
-                return Err(MissingView::Ended(EndCause::Failed { version, code, message }));
+                let cause = replica.views.get_query(plan.fingerprint).report_failure(version, &error, now);
+                return Err(MissingView::Ended(cause));
             }
             result => result.expect("the query exists and its inputs are loaded"),
         };

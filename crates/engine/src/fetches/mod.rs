@@ -231,7 +231,7 @@ impl Fetches {
     fn serve_queue(&mut self, context: &mut FetchContext<'_>) -> usize {
         let attempt_count = self.continue_fetches(context) + self.start_fetches(context);
         if attempt_count > 0 {
-            context.replica.step(context.reader, context.gateways, STEP_ROW_COUNT);
+            context.replica.step(context.reader, context.gateways, STEP_ROW_COUNT, context.environment.get_time());
             self.apply_events(context);
             self.continue_fetches(context);
         }

@@ -92,7 +92,8 @@ fn fail_a_live_view_when_the_value_arrives() {
         }
         response.to_string().contains("query_failed")
     });
-    assert!(response.to_string().contains("key (id)=(1)"), "{response}");
+    assert!(response.to_string().contains("cannot be read") && !response.to_string().contains("(id)="), "{response}");
+    cluster.wait_for_log_message("key (id)=(1)");
 }
 
 /// Requests the unreadable row by its id, with a join that excludes it for the token's subject.
@@ -159,16 +160,15 @@ fn check_cases(arguments: &[&str], after_change: impl Fn(&Cluster)) {
             let result = run_query(&cluster, &mut client, &format!("q{index}"));
             match failing_column.filter(|_| change_sql == BREAK_SQL) {
                 Some(column) => {
-                    let (table, key) = if column == "id" { ("shapes", "?") } else { ("items", "1") };
-                    let expected = format!(
-                        "column \"{column}\" of table \"{table}\" cannot be read in the row with key (id)=({key})"
-                    );
+                    let table = if column == "id" { "shapes" } else { "items" };
+                    let expected = format!("column \"{column}\" of table \"{table}\" cannot be read: ");
                     assert!(result.as_ref().is_err_and(|message| message.contains(&expected)), "{sql}: {result:?}");
                 }
                 None => assert_eq!(result, Ok(query_rows(&mut client, sql)), "{sql}"),
             }
         }
     }
+    cluster.wait_for_log_message("cannot be read in the row with key (id)=(1)");
     assert_eq!(cluster.get_timeline(), 1);
 }
 
@@ -205,10 +205,11 @@ fn fail_only_the_pages_of_a_key_whose_order_has_an_unreadable_value() {
             let result = run_query(cluster, client, &format!("q{index}"));
             match is_readable || index % 2 == 0 {
                 true => assert_eq!(result, Ok(query_rows(client, sql)), "{sql}"),
-                false => assert!(result.as_ref().is_err_and(|it| it.contains("key (id)=(20001)")), "{sql}: {result:?}"),
+                false => assert!(result.as_ref().is_err_and(|it| it.contains("cannot be read")), "{sql}: {result:?}"),
             }
         }
     }
+    script.cluster.wait_for_log_message("key (id)=(20001)");
     script.check_results();
 }
 

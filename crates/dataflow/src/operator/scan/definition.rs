@@ -124,7 +124,7 @@ impl ScanDefinition {
         let environment = context.bindings.get_environment(context.scope, binding, left);
         let error = self.evaluate_key(environment, context.buffers).err()?;
         let mut tuple = copy_tuple(left);
-        tuple.push(Some(create_error_row(&error.redact_values(), column_count)));
+        tuple.push(Some(create_error_row(&error, column_count)));
         Some(tuple)
     }
 
