@@ -51,9 +51,9 @@ pub use definitions::{
 };
 pub use error::{EvaluationError, TypeError, redact_operands};
 pub use expr::{
-    CollatedFunction, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly, find_common_type,
-    is_builtin_function, resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default,
-    resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
+    CollatedFunction, CollationMarker, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly,
+    find_common_type, is_builtin_function, resolve_array, resolve_assignment, resolve_case, resolve_cast,
+    resolve_condition, resolve_default, resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
 };
 pub use functions::{Builtin, RegularExpression, SetColumn, resolve_percentile, resolve_set_function};
 pub use json::{append_json, append_json_row, append_json_string, parse_json};

@@ -13,8 +13,8 @@ mod routing;
 mod scenario;
 
 pub use generate::{
-    Random, generate_arguments, generate_hierarchy_scenario, generate_policy_scenario, generate_scenario,
-    generate_time_scenario, generate_transactions,
+    Random, generate_arguments, generate_function_scenario, generate_hierarchy_scenario, generate_policy_scenario,
+    generate_scenario, generate_time_scenario, generate_transactions,
 };
 pub use report::Report;
 pub use scenario::{Arguments, QueryCase, Scenario, run_scenario};

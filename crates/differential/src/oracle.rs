@@ -45,9 +45,10 @@ impl Oracle {
     pub fn create(server: &TestPostgres, schema_sql: &str, schema: Arc<Schema>) -> Self {
         let mut client = server.connect();
         client.batch_execute(SESSION_SETTINGS).unwrap();
-        let (tables_sql, policies_sql) =
-            schema_sql.split_at(schema_sql.find("CREATE POLICY").unwrap_or(schema_sql.len()));
-        client.batch_execute(&(tables_sql.to_owned() + &substitute_time(policies_sql))).unwrap();
+        let definition_index =
+            ["CREATE POLICY", "CREATE FUNCTION pg_temp."].iter().filter_map(|it| schema_sql.find(it)).min();
+        let (tables_sql, definitions_sql) = schema_sql.split_at(definition_index.unwrap_or(schema_sql.len()));
+        client.batch_execute(&(tables_sql.to_owned() + &substitute_time(definitions_sql))).unwrap();
         Self { client, schema, rows: Record::new(), statement_count: 0 }
     }
 

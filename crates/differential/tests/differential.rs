@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use livejoin_differential::{
-    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_hierarchy_scenario,
-    generate_policy_scenario, generate_scenario, generate_time_scenario, generate_transactions, run_scenario,
+    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_function_scenario,
+    generate_hierarchy_scenario, generate_policy_scenario, generate_scenario, generate_time_scenario,
+    generate_transactions, run_scenario,
 };
 use livejoin_sql::{Application, ApplicationSource, CompileError};
 use livejoin_test_postgres::TestPostgres;
@@ -62,6 +63,13 @@ fn match_postgres_through_routings_while_parents_move() {
     assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
     assert!(report.parent_routed_query_count * 2 > report.compared_query_count, "too few queries follow a parent");
     assert!(report.fan_out_query_count * 4 > report.compared_query_count, "too few queries follow referrers");
+}
+
+#[test]
+fn match_postgres_on_calls_of_generated_functions() {
+    let report = run_scenarios(12, |seed| generate_function_scenario(seed, QUERIES_PER_SCENARIO));
+    assert_eq!(report.compared_query_count, report.query_count);
+    assert!(report.non_empty_result_count * 2 > report.result_count, "too many results are empty");
 }
 
 #[test]

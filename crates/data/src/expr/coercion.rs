@@ -2,7 +2,8 @@
 
 use bumpalo::Bump;
 
-use super::{Expr, Function};
+use super::{Expr, Function, resolve_function};
+use crate::functions::ASSIGN_VARCHAR;
 use crate::{DataType, Datum, TypeError, Value, parse_text};
 
 /// PostgreSQL's type categories, within which implicit casts and preferred types apply.
@@ -112,6 +113,27 @@ fn infer_type<C>(expression: Expr<C>, target: &DataType) -> Result<Expr<C>, Type
 pub fn coerce_implicitly<C>(expression: Expr<C>, target: &DataType) -> Result<Expr<C>, TypeError> {
     if !is_implicit_cast(&expression.data_type, target) {
         return Err(TypeError::Mismatch(format!("expected type {target}, not type {}", expression.data_type)));
+    }
+    resolve_cast(expression, target)
+}
+
+/// Converts `expression` to `target` as PostgreSQL's assignment does, which fails instead of truncating a string.
+pub fn resolve_assignment<C: Clone>(mut expression: Expr<C>, target: &DataType) -> Result<Expr<C>, TypeError> {
+    let source = expression.data_type.clone();
+    if !is_assignment_cast(&source, target) {
+        return Err(TypeError::Mismatch(format!("expected type {target}, not type {source}")));
+    }
+    match (target, target.get_element_type()) {
+        _ if source == *target => {}
+        (DataType::Varchar(Some(length)), _) => {
+            let length = Expr::new_literal(Datum::Integer((*length).into()), DataType::Integer);
+            expression = resolve_function(ASSIGN_VARCHAR, vec![resolve_cast(expression, &DataType::Text)?, length])?;
+        }
+        (_, Some(DataType::Varchar(Some(_)))) => {
+            let message = format!("assigning type {source} to {target} is not supported; cast the value to that type");
+            return Err(TypeError::Mismatch(message));
+        }
+        _ => {}
     }
     resolve_cast(expression, target)
 }

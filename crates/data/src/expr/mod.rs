@@ -12,7 +12,9 @@ mod settings;
 use bumpalo::Bump;
 
 pub(crate) use cast::cast_datum;
-pub use coercion::{coerce_implicitly, find_common_type, resolve_cast, resolve_condition, resolve_default};
+pub use coercion::{
+    coerce_implicitly, find_common_type, resolve_assignment, resolve_cast, resolve_condition, resolve_default,
+};
 pub use collated::CollatedFunction;
 pub(crate) use overload::Signature;
 pub(crate) use resolve::create_undefined_error;
@@ -72,9 +74,19 @@ pub enum Function {
     Configured(Box<ConfiguredFunction>),
     /// Replaces a function above where its collation is not `C`.
     Collated(CollatedFunction, Collation),
-    /// Returns its argument. Marks `COLLATE name`, or without a name the cast of a foreign type to text. Only the
-    /// binder uses it; no plan contains it.
-    Collate(Option<Box<str>>),
+    /// Returns its argument. Only the binder uses it; no plan contains it.
+    Collate(CollationMarker),
+}
+
+/// The collation of the result of [`Function::Collate`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum CollationMarker {
+    /// That of the argument, which is cast from a foreign type to text.
+    Text,
+    /// Merged from the implicit collations with these names. Without any, that of the database.
+    Implicit(Box<[Box<str>]>),
+    /// `COLLATE name`.
+    Explicit(Box<str>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -27,6 +27,7 @@ pub(crate) use like::{match_folded_pattern, match_pattern};
 pub use percentile::resolve_percentile;
 pub(crate) use sets::SERIES_COLUMN;
 pub use sets::{SetColumn, resolve_set_function};
+pub(crate) use string::ASSIGN_VARCHAR;
 use work_budget::WorkBudget;
 
 pub use self::regex::RegularExpression;

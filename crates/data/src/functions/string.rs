@@ -8,8 +8,11 @@ use smallvec::SmallVec;
 use super::{Call, Catalog};
 use crate::error::Result;
 use crate::expr::cast_datum;
-use crate::text::{check_value_size, join_texts, split_characters};
+use crate::text::{apply_constraints, check_value_size, join_texts, split_characters};
 use crate::{CaseConversion, Collation, DataType, Datum, EvaluationError};
+
+/// The function that applies the length of a `varchar(n)` as an assignment does. Only the binder calls it.
+pub(crate) const ASSIGN_VARCHAR: &str = "assign varchar";
 
 pub(super) fn register_functions(catalog: &mut Catalog) {
     for parameters in ["text, text", "text, anynonarray", "anynonarray, text"] {
@@ -22,6 +25,9 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
             _ => Ok(Datum::Null),
         })
         .accept_nulls();
+    catalog.add(&format!("{ASSIGN_VARCHAR}(text, int4) -> text"), |call| {
+        apply_constraints(call.arguments[0], &DataType::Varchar(Some(call.get_integer(1) as u32)), call.arena)
+    });
     register_search_functions(catalog);
     register_slicing_functions(catalog);
     register_mapping_functions(catalog);

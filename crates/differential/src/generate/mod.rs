@@ -5,6 +5,7 @@
 
 mod database;
 mod expression;
+mod functions;
 mod hierarchy;
 mod pages;
 mod policies;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 
 use self::database::generate_schema;
 pub use self::database::generate_transactions;
+pub use self::functions::generate_function_scenario;
 pub use self::hierarchy::generate_hierarchy_scenario;
 pub use self::policies::generate_policy_scenario;
 use self::query::generate_query;

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
-    AggregateFunction, CaseConversion, CollatedFunction, Collation, CollationDefinition, CollationProvider, Collations,
-    Column, DataType, ExprKind, Function, RegularExpression, SessionSettings, TextCast, resolve_function,
+    AggregateFunction, CaseConversion, CollatedFunction, Collation, CollationDefinition, CollationMarker,
+    CollationProvider, Collations, Column, DataType, ExprKind, Function, RegularExpression, SessionSettings, TextCast,
+    resolve_function,
 };
 
 use super::derivation::{Derivation, ForeignColumn};
@@ -50,11 +51,19 @@ pub(super) struct CollationResolver<'a> {
     derivations: BTreeMap<Variable, Derivation>,
     /// The collations that the statement's result depends on, except `C`.
     pub used_collations: BTreeSet<Collation>,
+    /// The columns of set-returning functions whose bodies give them another collation than their signatures. PostgreSQL
+    /// sorts such a column by the body's collation if its planner inlines the call, and otherwise by the signature's.
+    pub unsortable_columns: BTreeSet<Variable>,
 }
 
 impl<'a> CollationResolver<'a> {
     pub fn new(collations: &'a Collations) -> Self {
-        Self { collations, derivations: BTreeMap::new(), used_collations: BTreeSet::new() }
+        Self {
+            collations,
+            derivations: BTreeMap::new(),
+            used_collations: BTreeSet::new(),
+            unsortable_columns: BTreeSet::new(),
+        }
     }
 
     pub fn get_derivation(&self, variable: Variable) -> Derivation {
@@ -64,6 +73,14 @@ impl<'a> CollationResolver<'a> {
     pub fn set_derivation(&mut self, variable: Variable, derivation: Derivation) {
         if derivation != Derivation::Default {
             self.derivations.insert(variable, derivation);
+        }
+    }
+
+    /// Gives `variable` the collation of `value`, which it holds.
+    pub fn define_computed_column(&mut self, variable: Variable, value: &Scalar) {
+        self.set_derivation(variable, self.derive_collation(value));
+        if value.as_variable().is_some_and(|source| self.unsortable_columns.contains(&source)) {
+            self.unsortable_columns.insert(variable);
         }
     }
 
@@ -103,7 +120,15 @@ impl<'a> CollationResolver<'a> {
             return Err(format!("collations are not supported by type {}", value.data_type));
         }
         self.find_definition(name)?;
-        Ok(build_marker(value, Some(name)))
+        Ok(build_marker(value, CollationMarker::Explicit(name.into())))
+    }
+
+    /// Returns `value`, which has no foreign type, with `derivation` instead of its own.
+    pub fn replace_derivation(&self, value: Scalar, derivation: &Derivation) -> Scalar {
+        if !value.data_type.is_collatable() || self.derive_collation(&value) == *derivation {
+            return value;
+        }
+        build_marker(value, derivation.build_marker())
     }
 
     /// Prepares `value` for an explicit cast to `target`. PostgreSQL casts a foreign type by that type's own rules.
@@ -112,9 +137,10 @@ impl<'a> CollationResolver<'a> {
         column.check_text_form()?;
         match column.foreign_type.text_cast {
             _ if !value.data_type.is_string() || !target.is_string() => Err(column.describe_refusal("a cast")),
-            TextCast::Unchanged => Ok(build_marker(value, None)),
+            TextCast::Unchanged => Ok(build_marker(value, CollationMarker::Text)),
             TextCast::WithoutTrailingSpaces => {
-                resolve_function("rtrim", vec![build_marker(value, None)]).map_err(|error| error.to_string())
+                resolve_function("rtrim", vec![build_marker(value, CollationMarker::Text)])
+                    .map_err(|error| error.to_string())
             }
             TextCast::Other => Err(column.describe_refusal("a cast")),
         }
@@ -324,7 +350,7 @@ fn check_foreign_argument(
     derivations: &[Derivation],
 ) -> Result<()> {
     let is_accepted = match function {
-        Function::IsNull | Function::Collate(None) => true,
+        Function::IsNull | Function::Collate(CollationMarker::Text) => true,
         Function::Configured(function) => function.keeps_foreign_type(),
         // It was checked before it got its collation.
         Function::Collated(..) => true,
@@ -375,9 +401,9 @@ fn describe_encoding_refusal(operation: &str, encoding: &str) -> String {
     format!("{operation} depends on the encoding, which is {encoding} instead of UTF8; convert the database to UTF8")
 }
 
-fn build_marker(value: Scalar, name: Option<&str>) -> Scalar {
+fn build_marker(value: Scalar, marker: CollationMarker) -> Scalar {
     let data_type = value.data_type.clone();
-    Scalar { kind: ExprKind::Call(Function::Collate(name.map(Into::into)), vec![value]), data_type }
+    Scalar { kind: ExprKind::Call(Function::Collate(marker), vec![value]), data_type }
 }
 
 /// Returns `expression` without the markers at its root.

@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{Collations, Column, DataType, Datum, ForeignType, Function, SessionSettings, TextCast};
+use livejoin_data::{
+    CollationMarker, Collations, Column, DataType, Datum, ForeignType, Function, SessionSettings, TextCast,
+};
 
 use crate::plan::Scalar;
 
@@ -99,10 +101,25 @@ impl Derivation {
     pub fn derive_result(self, function: &Function, result_type: &DataType) -> Self {
         match function {
             _ if !result_type.is_collatable() => Self::Default,
-            Function::Collate(Some(name)) => Self::Explicit(normalize_name(name)),
+            Function::Collate(CollationMarker::Explicit(name)) => Self::Explicit(normalize_name(name)),
+            Function::Collate(CollationMarker::Implicit(names)) => {
+                Self::merge_all(names.iter().map(|name| Self::Implicit(normalize_name(name))))
+            }
             Function::Case | Function::Coalesce => self,
             Function::Configured(function) if function.keeps_foreign_type() => self,
             _ => self.convert_to_text(),
+        }
+    }
+
+    /// Returns the marker whose result has this derivation, or for a foreign type that of its text.
+    pub fn build_marker(&self) -> CollationMarker {
+        let build_implicit = |names: &[&str]| CollationMarker::Implicit(names.iter().map(|&it| it.into()).collect());
+        match self {
+            Self::Default => build_implicit(&[]),
+            Self::Implicit(name) => build_implicit(&[name]),
+            Self::ImplicitConflict(left, right) | Self::ExplicitConflict(left, right) => build_implicit(&[left, right]),
+            Self::Explicit(name) => CollationMarker::Explicit((**name).into()),
+            Self::Foreign(column) => column.text_derivation.build_marker(),
         }
     }
 
@@ -136,6 +153,12 @@ impl ForeignColumn {
     /// Fails unless the value's text form is the one that PostgreSQL puts into text or JSON.
     pub fn check_text_form(&self) -> Result<(), String> {
         self.setting_refusal.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether a value with `derivation` has the type and the collation of this column.
+    pub fn is_interchangeable_with(&self, derivation: &Derivation) -> bool {
+        matches!(derivation, Derivation::Foreign(other)
+            if other.foreign_type == self.foreign_type && other.text_derivation == self.text_derivation)
     }
 
     pub fn is_citext(&self) -> bool {

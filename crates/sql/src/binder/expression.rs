@@ -155,7 +155,9 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         let location = self.binder.location;
         if let Some(value) = self.binder.inlining.context.arguments.as_ref().and_then(|it| it.find_named(identifiers))
             && let [qualifier @ .., name] = identifiers
-            && (qualifier.is_empty() && self.scope.find_column(name)?.is_none()
+            && (qualifier.is_empty()
+                && self.scope.find_column(name)?.is_none()
+                && self.scope.find_relation(&get_name(name)).is_none()
                 || !qualifier.is_empty() && self.scope.resolve_column(qualifier, name, self.binder.schema).is_err())
         {
             return Ok(value);
@@ -164,7 +166,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             [name]
                 if self.scope.find_column(name)?.is_none() && self.scope.find_relation(&get_name(name)).is_some() =>
             {
-                return Err(create_whole_row_error(location));
+                return self.bind_alias_value(name);
             }
             [ref qualifier @ .., name] if qualifier.len() <= 3 => {
                 self.scope.resolve_column(qualifier, name, self.binder.schema)?

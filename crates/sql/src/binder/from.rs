@@ -304,8 +304,11 @@ fn apply_alias(namespace: &mut Namespace, alias: &ast::TableAlias) -> Result<()>
     for (column, column_alias) in namespace.columns.iter_mut().zip(&alias.columns) {
         column.name = get_name(&column_alias.name);
     }
-    namespace.relations =
-        vec![NamedRelation { name, table_key: None, columns: namespace.columns.clone(), source: RowSource::default() }];
+    let source = match &namespace.relations[..] {
+        [NamedRelation { source: source @ RowSource::Value(_), .. }] => source.clone(),
+        _ => RowSource::default(),
+    };
+    namespace.relations = vec![NamedRelation { name, table_key: None, columns: namespace.columns.clone(), source }];
     Ok(())
 }
 

@@ -1,19 +1,21 @@
 //! Inlines the calls of user-defined SQL functions.
 
-use livejoin_data::{DataType, FunctionDefinition, coerce_implicitly, resolve_case, resolve_cast};
+use livejoin_data::{FunctionDefinition, resolve_case};
 use sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SelectItem, SetExpr, TableFactor,
 };
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::Binder;
 use super::definitions::{Context, tokenize_definition};
+use super::derivation::Derivation;
 use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
 use super::scope::{NamedColumn, NamedRelation, Scope, get_name};
-use super::syntax::strip_parentheses;
-use super::{Binder, attach_location};
+use super::signature::ResultShape;
+use super::syntax::{list_name_parts, strip_parentheses};
 use crate::error::{Result, bail};
-use crate::names::{parse_name, parse_search_path};
+use crate::names::parse_search_path;
 use crate::plan::Scalar;
 use crate::relation::{Block, Item};
 use crate::tokens::Cursor;
@@ -28,6 +30,8 @@ pub(super) struct Arguments {
 pub(super) struct FunctionCall<'a> {
     function: &'a FunctionDefinition,
     arguments: Arguments,
+    /// That of the explicit arguments together.
+    input_collation: Derivation,
 }
 
 impl Arguments {
@@ -63,6 +67,17 @@ pub(super) fn as_plain_expression(query: &ast::Query) -> Option<&Expr> {
     (select.from.is_empty() && query.to_string() == format!("SELECT {item}")).then_some(expr)
 }
 
+/// Returns the arguments of `call`, unless it has a clause of an aggregate or a window function.
+fn list_plain_arguments(call: &ast::Function) -> Option<&[FunctionArg]> {
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let has_modifier = call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty();
+    (!has_modifier && list.duplicate_treatment.is_none() && list.clauses.is_empty()).then_some(&list.args)
+}
+
+fn has_string_body(function: &FunctionDefinition) -> bool {
+    tokenize_definition(&function.body).is_ok_and(|it| !Cursor::new(&it).starts_with_any(&["return", "begin atomic"]))
+}
+
 /// Returns the body of `function` as a query.
 fn tokenize_body(function: &FunctionDefinition) -> Result<Vec<TokenWithSpan>> {
     let tokens = tokenize_definition(&function.body)?;
@@ -81,10 +96,6 @@ fn tokenize_body(function: &FunctionDefinition) -> Result<Vec<TokenWithSpan>> {
 }
 
 impl<'a> Binder<'a> {
-    fn resolve_declared_type(&mut self, type_name: &str) -> Result<DataType> {
-        self.resolve_signature_type(type_name).map(|data_type| self.record_type(data_type))
-    }
-
     /// Passes the body of `call` to `bind`, with its arguments in scope.
     fn bind_function_body<T>(
         &mut self,
@@ -137,23 +148,22 @@ impl<'a> Binder<'a> {
 
     /// Rewrites `SELECT function(...)` as `SELECT * FROM function(...)`, if the function returns a set.
     pub(super) fn rewrite_set_selection(&self, query: &ast::Query) -> Result<Option<ast::Query>> {
-        let Some(Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })) =
-            as_plain_expression(query)
-        else {
-            return Ok(None);
-        };
+        let Some(Expr::Function(call)) = as_plain_expression(query) else { return Ok(None) };
+        let (name, Some(arguments)) = (&call.name, list_plain_arguments(call)) else { return Ok(None) };
         let functions = self.list_functions(name)?;
-        if functions.is_empty() || !functions.iter().all(|it| it.returns_set && it.columns.len() <= 1) {
+        // A row would be one composite value here, and several columns in `FROM`.
+        if functions.is_empty() || !functions.iter().all(|it| it.returns_set && !self.returns_row(it)) {
             return Ok(None);
         }
         let mut query = query.clone();
         let SetExpr::Select(select) = &mut *query.body else { unreachable!("a plain expression has a SELECT") };
-        let alias = match select.projection.remove(0) {
-            SelectItem::ExprWithAlias { alias, .. } => Some(alias),
-            _ => None,
+        let column_name = match select.projection.remove(0) {
+            SelectItem::ExprWithAlias { alias, .. } => alias,
+            _ => list_name_parts(name).last().expect("list_functions has read the name").clone(),
         };
-        let alias = alias.map(|name| ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
-        let (name, args) = (name.clone(), list.args.clone());
+        let columns = vec![ast::TableAliasColumnDef { name: column_name.clone(), data_type: None }];
+        let alias = Some(ast::TableAlias { explicit: true, name: column_name, columns, at: None });
+        let (name, args) = (name.clone(), arguments.to_vec());
         let relation = TableFactor::Function { lateral: false, name, args, with_ordinality: false, alias };
         select.from.push(ast::TableWithJoins { relation, joins: Vec::new() });
         select.projection.push(SelectItem::Wildcard(Default::default()));
@@ -171,7 +181,10 @@ impl<'a> Binder<'a> {
         if !function.returns_set {
             bail!(location, "function {} returns no set; call it in the select list", function.name.key);
         }
-        let declared_columns = self.list_result_columns(function, &relation_name)?;
+        let (declared_columns, is_value) = match self.resolve_result_shape(function, &call.input_collation)? {
+            ResultShape::Value(result) => (vec![result], true),
+            ResultShape::Row(columns) => (columns, false),
+        };
         let mut from =
             BoundFrom::from(self.bind_function_body(call, |binder, query| binder.bind_query(query, Scope::ROOT))?);
         if from.namespace.columns.len() != declared_columns.len() {
@@ -182,38 +195,22 @@ impl<'a> Binder<'a> {
         if function.is_strict {
             block.add_predicate(Scalar::new_not(call.arguments.build_null_test()));
         }
-        for (column, (name, data_type)) in from.namespace.columns.iter_mut().zip(declared_columns) {
-            let value = convert_value(self.variables.build_reference(column.variable), &data_type, self)?;
+        let may_be_inlined = !function.is_strict && function.owner.is_none() && function.search_path.is_none();
+        for (column, result) in from.namespace.columns.iter_mut().zip(declared_columns) {
+            let body_collation = self.collations.get_derivation(column.variable).convert_to_text();
+            let value = self.convert_result(self.variables.build_reference(column.variable), &result)?;
+            let name = result.name.unwrap_or_else(|| relation_name.clone());
             *column = NamedColumn { variable: self.define_column(&mut block, &name, value), name };
+            self.collations.make_implicit(column.variable);
+            if may_be_inlined && self.collations.get_derivation(column.variable).convert_to_text() != body_collation {
+                self.collations.unsortable_columns.insert(column.variable);
+            }
         }
-        let (columns, source) = (from.namespace.columns.clone(), Default::default());
+        let columns = from.namespace.columns.clone();
+        let source = self.define_function_source(&columns, is_value);
         from.namespace.relations.push(NamedRelation { name: relation_name, table_key: None, columns, source });
         Ok(BoundFrom { block, ..from })
     }
-
-    fn list_result_columns(
-        &mut self,
-        function: &FunctionDefinition,
-        default_name: &str,
-    ) -> Result<Vec<(String, DataType)>> {
-        if !function.columns.is_empty() {
-            let columns = function.columns.iter();
-            return columns.map(|it| Ok((it.name.clone(), self.resolve_declared_type(&it.type_name)?))).collect();
-        }
-        let table_key = parse_name(&function.return_type).and_then(|it| crate::names::find_table_key(self.schema, &it));
-        Ok(match table_key.and_then(|key| self.schema.find_table(&key)) {
-            Some(table) => table.list_columns().map(|(_, it)| (it.name.clone(), it.data_type.clone())).collect(),
-            None => vec![(default_name.to_owned(), self.resolve_declared_type(&function.return_type)?)],
-        })
-    }
-}
-
-/// Converts a result to its declared type. A value that has that type with a modifier stays as it is.
-fn convert_value(value: Scalar, data_type: &DataType, binder: &Binder<'_>) -> Result<Scalar> {
-    if value.data_type.strip_modifiers() == data_type.strip_modifiers() {
-        return Ok(value);
-    }
-    resolve_cast(value, data_type).map_err(attach_location(binder.location))
 }
 
 impl<'a> ExpressionBinder<'_, 'a> {
@@ -237,17 +234,22 @@ impl<'a> ExpressionBinder<'_, 'a> {
             values.push((label, self.bind_expression(expression)?));
         }
         let (function, assigned) = self.binder.select_overload(functions, &values, location)?;
+        let input_collation = self.binder.derive_input_collation(assigned.iter().flatten())?;
+        // PostgreSQL analyzes a body that is no string when it creates the function, and so without the call's collation.
+        let parameter_collation = match input_collation.clone().into_implicit() {
+            derivation @ Derivation::Implicit(_) if has_string_body(function) => derivation,
+            _ => Derivation::Default,
+        };
         let mut arguments = Arguments { function_name: name.name.clone(), values: Vec::new() };
         for (parameter, value) in function.parameters.iter().zip(assigned).filter(|_| function.problem.is_none()) {
             let value = match value {
                 Some(value) => value,
                 None => self.bind_default(parameter.default.as_deref().expect("assign_arguments has checked it"))?,
             };
-            let data_type = self.binder.resolve_declared_type(&parameter.type_name)?;
-            let value = self.check_resolved(coerce_implicitly(value, &data_type))?;
+            let value = self.binder.convert_argument(value, &parameter.type_name, &parameter_collation)?;
             arguments.values.push((parameter.name.clone(), value));
         }
-        Ok(FunctionCall { function, arguments })
+        Ok(FunctionCall { function, arguments, input_collation })
     }
 
     fn bind_default(&mut self, text: &str) -> Result<Scalar> {
@@ -264,12 +266,13 @@ impl<'a> ExpressionBinder<'_, 'a> {
     /// Returns `None` unless `call` names a user-defined function.
     pub(super) fn resolve_user_function(&mut self, call: &ast::Function) -> Result<Option<FunctionCall<'a>>> {
         let functions = self.binder.list_functions(&call.name)?;
-        let (FunctionArguments::List(list), false) = (&call.args, functions.is_empty()) else { return Ok(None) };
-        let has_modifier = call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty();
-        if has_modifier || list.duplicate_treatment.is_some() || !list.clauses.is_empty() {
-            bail!(self.binder.location, "user-defined aggregates and window functions are not supported");
+        if functions.is_empty() || !matches!(call.args, FunctionArguments::List(_)) {
+            return Ok(None);
         }
-        self.resolve_call(&functions, &list.args).map(Some)
+        let Some(arguments) = list_plain_arguments(call) else {
+            bail!(self.binder.location, "user-defined aggregates and window functions are not supported");
+        };
+        self.resolve_call(&functions, arguments).map(Some)
     }
 
     /// The value is that of the first row, or NULL.
@@ -291,7 +294,10 @@ impl<'a> ExpressionBinder<'_, 'a> {
                     binder.binder.variables.build_reference(column)
                 }
             };
-            convert_value(value, &binder.resolve_declared_type(&function.return_type)?, binder)
+            match binder.resolve_result_shape(function, &call.input_collation)? {
+                ResultShape::Value(result) => binder.convert_result(value, &result),
+                ResultShape::Row(_) => bail!(binder.location, "it returns a row, which is not supported"),
+            }
         })?;
         self.items.append(&mut block.items);
         if !function.is_strict || function.parameters.is_empty() {

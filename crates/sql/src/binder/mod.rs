@@ -26,6 +26,7 @@ mod scope;
 mod select;
 mod set_functions;
 mod settings;
+mod signature;
 mod subquery;
 mod syntax;
 mod trace;
@@ -413,7 +414,7 @@ impl<'a> Binder<'a> {
             expression.data_type = DataType::Text;
         }
         let variable = self.variables.create_variable(name, expression.data_type.clone());
-        self.collations.set_derivation(variable, self.collations.derive_collation(&expression));
+        self.collations.define_computed_column(variable, &expression);
         block.items.push(Item::Map(variable, expression));
         variable
     }
@@ -427,6 +428,14 @@ impl<'a> Binder<'a> {
     /// Returns the key that sorts `column` in ascending order.
     fn build_ascending_key(&mut self, column: Variable, clause: &str, location: Location) -> Result<SortKey> {
         self.check_comparable(column, clause, location)?;
+        if self.collations.unsortable_columns.contains(&column) {
+            let name = &self.variables.get_info(column).name;
+            bail!(
+                location,
+                "in {clause}, column \"{name}\" has one collation in its function's body and another in that function's \
+                 result, and PostgreSQL's plan decides which applies; add COLLATE"
+            );
+        }
         let derivation = self.collations.get_derivation(column);
         let collation = (self.collations)
             .resolve_order(&derivation, &self.variables.get_info(column).data_type, clause)

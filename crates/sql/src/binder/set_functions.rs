@@ -7,7 +7,6 @@ use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
 use super::scope::{NamedColumn, NamedRelation, Scope, get_name};
 use super::syntax::{list_arguments, read_name_parts};
-use super::whole_row::RowSource;
 use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::plan::Unnest;
@@ -81,7 +80,8 @@ impl Binder<'_> {
         from.order = vec![self.build_ascending_key(ordinal, "ORDER BY", location)?];
         let ordinal_column = NamedColumn { name: "ordinality".to_owned(), variable: ordinal };
         from.namespace.columns.extend(call.has_ordinality.then_some(ordinal_column));
-        let (columns, source) = (from.namespace.columns.clone(), RowSource::default());
+        let columns = from.namespace.columns.clone();
+        let source = self.define_function_source(&columns, columns.len() == 1);
         from.namespace.relations.push(NamedRelation { name: relation_name, table_key: None, columns, source });
         Ok(from)
     }

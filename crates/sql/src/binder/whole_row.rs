@@ -14,6 +14,7 @@ use super::aggregate::AggregateSyntax;
 use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
 use super::scope::{NamedColumn, NamedRelation, get_name};
+use super::signature::SIGNATURE_VERSION;
 use super::syntax::{as_special_call, list_arguments, list_name_parts, strip_parentheses};
 use super::{Binder, attach_location};
 use crate::error::{Result, SqlError, bail};
@@ -27,9 +28,11 @@ const JSON_FUNCTIONS: [&str; 6] =
 /// What the row of a [`NamedRelation`] consists of.
 #[derive(Clone, Default)]
 pub(super) enum RowSource {
-    /// Also that of a function.
+    /// Also that of a function with several columns.
     #[default]
     Join,
+    /// A function that returns no row type. Its alias stands for the value of this column.
+    Value(Variable),
     /// As in PostgreSQL, the fields keep their names under a column alias. `key` is NULL only if an outer join has no match.
     Table { fields: Vec<NamedColumn>, key: Variable },
     /// A subquery or `WITH` query at `location`. Its `marker` is like a table's key, and exists only if the row is used.
@@ -82,6 +85,12 @@ pub(super) fn create_whole_row_error(location: Location) -> SqlError {
 }
 
 impl Binder<'_> {
+    /// Returns the source of a function in `FROM`. With `is_value`, its result is its only column instead of a row.
+    pub(super) fn define_function_source(&self, columns: &[NamedColumn], is_value: bool) -> RowSource {
+        let is_supported = is_value && self.schema.cluster_version >= SIGNATURE_VERSION;
+        if is_supported { RowSource::Value(columns[0].variable) } else { RowSource::Join }
+    }
+
     /// Returns the source of the table, subquery or `WITH` query `from`, which is at `location`.
     pub(super) fn define_row_source(&mut self, from: &mut BoundFrom, location: Location) -> RowSource {
         if let [NamedRelation { source: table @ RowSource::Table { .. }, .. }] = &from.namespace.relations[..] {
@@ -95,6 +104,15 @@ impl Binder<'_> {
 }
 
 impl ExpressionBinder<'_, '_> {
+    /// Binds the alias `name` where no row is accepted.
+    pub(super) fn bind_alias_value(&mut self, name: &Ident) -> Result<Scalar> {
+        let location = self.binder.location;
+        match self.scope.resolve_named_relation(&[name], self.binder.schema)?.source {
+            RowSource::Value(variable) => self.binder.read_column(variable, location),
+            _ => Err(create_whole_row_error(location)),
+        }
+    }
+
     /// Binds an argument of the scalar function `name`.
     pub(super) fn bind_argument(&mut self, name: &str, argument: &Expr) -> Result<Scalar> {
         let accepts_rows = JSON_FUNCTIONS.contains(&name.strip_prefix("pg_catalog.").unwrap_or(name));
@@ -173,6 +191,7 @@ impl ExpressionBinder<'_, '_> {
         let location = qualifier[0].span.start;
         let relation = self.scope.resolve_named_relation(&qualifier, self.binder.schema)?;
         let (columns, marker) = match &relation.source {
+            RowSource::Value(_) => return Ok(None),
             RowSource::Join => {
                 bail!(location, "the whole row of a join or a function is not supported; select from it in a subquery")
             }

@@ -200,7 +200,7 @@ impl OperandBinder<'_, '_, '_> {
         }
         let binder = &mut *self.binder.binder;
         let placeholder = binder.variables.create_variable(&target.name, target.value.data_type.clone());
-        binder.collations.set_derivation(placeholder, binder.collations.derive_collation(&target.value));
+        binder.collations.define_computed_column(placeholder, &target.value);
         self.calls.operands.push(target);
         self.calls.placeholders.push(placeholder);
         placeholder
