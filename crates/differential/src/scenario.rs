@@ -115,9 +115,14 @@ pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
     report
 }
 
-/// The generator keeps a `LIMIT` out of the inputs of a `FULL JOIN`, but not out of their policies.
-fn is_policy_limit(schema: &Schema, message: &str) -> bool {
-    schema.definitions.subscriber.is_some() && message.contains("FULL JOIN is not supported with LIMIT")
+/// Returns whether `message` is a documented refusal that the generator cannot avoid.
+fn is_documented_limit(schema: &Schema, message: &str) -> bool {
+    // It keeps a `LIMIT` out of the inputs of a `FULL JOIN`, but not out of their policies.
+    let is_policy_limit =
+        schema.definitions.subscriber.is_some() && message.contains("FULL JOIN is not supported with LIMIT");
+    is_policy_limit
+        || message.contains("exceeds")
+        || message.contains("floating-point values from a subquery with ORDER BY")
 }
 
 fn has_changes(outcomes: &[Expectation]) -> bool {
@@ -134,7 +139,7 @@ fn prepare_query<'a>(
     let compile = || Application::compile_queries(schema.clone(), &format!("-- name: main\n{}", case.sql));
     let application = match catch_unwind(compile) {
         Ok(Ok(application)) => Arc::new(add_routings(&application)),
-        Ok(Err(error)) if error.message.contains("exceeds") || is_policy_limit(schema, &error.message) => {
+        Ok(Err(error)) if is_documented_limit(schema, &error.message) => {
             report.over_limit_query_count += 1;
             return None;
         }

@@ -490,6 +490,18 @@ fn refuse_an_ordered_sum_of_floats() {
         let error = compile_statement(&format!("SELECT {call} FROM issues")).err();
         assert_eq!(error.map(|message| message.contains("(x::numeric)")), is_refused.then_some(true), "{call}");
     }
+    for (statement, is_refused) in [
+        ("SELECT sum(x) FROM ($sorted) s", true),
+        ("SELECT avg(x * 2) FROM (SELECT x + 1 AS x FROM ($sorted LIMIT 10) s) t", true),
+        ("SELECT sum(x) OVER () FROM ($sorted) s", true),
+        ("SELECT sum(x) FROM (($sorted) UNION ALL SELECT 1) s", true),
+        ("SELECT sum(x::numeric) FROM ($sorted) s", false),
+        ("SELECT sum(i.id::float8) FROM ($sorted LIMIT 10) s JOIN issues i ON i.team_id = s.x", false),
+    ] {
+        let error =
+            compile_statement(&statement.replace("$sorted", "SELECT id::float8 AS x FROM issues ORDER BY id")).err();
+        assert_eq!(error.map(|message| message.contains("(x::numeric)")), is_refused.then_some(true), "{statement}");
+    }
 }
 
 #[test]

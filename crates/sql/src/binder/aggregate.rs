@@ -1,6 +1,7 @@
 //! Calls of aggregate functions.
 
 use livejoin_data::{AggregateCall, AggregateFunction, Collation, DataType, resolve_percentile};
+use livejoin_progress::ProtocolVersion;
 use sqlparser::ast::{Expr, OrderByExpr};
 use sqlparser::tokenizer::Location;
 
@@ -12,6 +13,9 @@ use crate::error::{Result, bail};
 use crate::plan::{Aggregate, Scalar, SortKey, Variable};
 use crate::relation::{Block, VariableSet};
 use crate::scalar::ScalarExt;
+
+/// The first cluster version that refuses a sum of floats over a sorted subquery.
+const SORTED_SUM_VERSION: ProtocolVersion = 13;
 
 /// The aggregates of one `SELECT`, collected while its select list, `HAVING` and `ORDER BY` are bound.
 pub(super) struct Aggregation {
@@ -85,7 +89,8 @@ impl ExpressionBinder<'_, '_> {
         let AggregateCall { function, mut argument, data_type } =
             resolve_row_aggregate(syntax.name, arguments, is_row, location)?;
         // PostgreSQL sorts the values of a DISTINCT aggregate.
-        check_float_order(&function, &data_type, syntax.is_distinct || !syntax.order_by.is_empty(), location)?;
+        let is_ordered = syntax.is_distinct || !syntax.order_by.is_empty();
+        binder.check_float_order(&function, &data_type, is_ordered, argument.as_ref(), location)?;
         argument.iter().for_each(|argument| binder.record_parameter_types(argument));
         if let Some(argument) =
             argument.as_ref().filter(|argument| syntax.is_distinct && !argument.data_type.is_comparable())
@@ -141,30 +146,37 @@ impl ExpressionBinder<'_, '_> {
     }
 }
 
-/// Refuses an ordered `sum` or `avg` of floats. PostgreSQL rounds after each addition, so an order defines its result,
-/// whereas the sum here is exact and rounded once.
-pub(super) fn check_float_order(
-    function: &AggregateFunction,
-    result_type: &DataType,
-    is_ordered: bool,
-    location: Location,
-) -> Result<()> {
-    let name = match function {
-        AggregateFunction::Sum => "sum",
-        AggregateFunction::Avg => "avg",
-        _ => return Ok(()),
-    };
-    if *result_type == DataType::Double && is_ordered {
+impl Binder<'_> {
+    /// Refuses an ordered `sum` or `avg` of floats. PostgreSQL rounds after each addition, so an order defines its result,
+    /// whereas the sum here is exact and rounded once.
+    pub(super) fn check_float_order(
+        &self,
+        function: &AggregateFunction,
+        result_type: &DataType,
+        is_ordered: bool,
+        argument: Option<&Scalar>,
+        location: Location,
+    ) -> Result<()> {
+        let name = match function {
+            AggregateFunction::Sum if *result_type == DataType::Double => "sum",
+            AggregateFunction::Avg if *result_type == DataType::Double => "avg",
+            _ => return Ok(()),
+        };
+        let has_sorted_input = argument.is_some_and(|argument| self.is_sorted_value(argument));
+        let source = match is_ordered {
+            true => "with ORDER BY or DISTINCT",
+            false if has_sorted_input && self.schema.cluster_version >= SORTED_SUM_VERSION => {
+                "from a subquery with ORDER BY"
+            }
+            false => return Ok(()),
+        };
         bail!(
             location,
-            "{name} of floating-point values with ORDER BY or DISTINCT is not supported, since PostgreSQL rounds after \
-             each value in that order; use {name}(x::numeric)"
+            "{name} of floating-point values {source} is not supported, since PostgreSQL rounds after each value in \
+             that order; use {name}(x::numeric)"
         );
     }
-    Ok(())
-}
 
-impl Binder<'_> {
     /// A result that has a collation has that of `argument`.
     pub(super) fn define_aggregate_output(
         &mut self,

@@ -289,6 +289,8 @@ struct Binder<'a> {
     subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
+    /// The columns of queries that have `ORDER BY`, and those that are computed from them.
+    sorted_columns: VariableSet,
     domain_arrays: domain_arrays::DomainArrays,
     rounded_comparison_count: usize,
     empty_table_names: Vec<String>,
@@ -329,6 +331,7 @@ impl<'a> Binder<'a> {
             indeterminate_parameters: VariableSet::new(),
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
+            sorted_columns: VariableSet::new(),
             empty_table_names: Vec::new(),
             unqualified_table_locations: BTreeSet::new(),
             domain_arrays: domain_arrays::DomainArrays::default(),
@@ -415,6 +418,7 @@ impl<'a> Binder<'a> {
         }
         let variable = self.variables.create_variable(name, expression.data_type.clone());
         self.collations.define_computed_column(variable, &expression);
+        self.inherit_sorting(variable, &expression);
         block.items.push(Item::Map(variable, expression));
         variable
     }

@@ -11,6 +11,7 @@ use super::from::BoundFrom;
 use super::query::BoundQuery;
 use crate::plan::{Scalar, SortKey, Variable};
 use crate::relation::{Block, Item};
+use crate::scalar::ScalarExt;
 
 impl Binder<'_> {
     /// Returns the order of a join. `outer` is the side whose unmatched rows are kept, or else the left one.
@@ -26,6 +27,18 @@ impl Binder<'_> {
         }
         order.extend(inner.order.iter().cloned());
         order
+    }
+
+    /// Returns whether `value` reads a column of a subquery that has `ORDER BY`.
+    pub(super) fn is_sorted_value(&self, value: &Scalar) -> bool {
+        !self.sorted_columns.is_empty() && !value.list_variables().is_disjoint(&self.sorted_columns)
+    }
+
+    /// Records that `variable` holds `value`.
+    pub(super) fn inherit_sorting(&mut self, variable: Variable, value: &Scalar) {
+        if self.is_sorted_value(value) {
+            self.sorted_columns.insert(variable);
+        }
     }
 
     /// Returns the primary keys and group keys among the outputs of `block`. Sorting by them keeps the matches of each

@@ -53,6 +53,7 @@ impl Binder<'_> {
             binder.location = location;
             let bound = binder.bind_limit(bound, query, scope)?;
             bound.columns.iter().for_each(|column| binder.collations.make_implicit(column.variable));
+            binder.sorted_columns.extend(query.order_by.iter().flat_map(|_| list_variables(&bound.columns)));
             binder.check_unused_common_tables(common_tables.iter().rev(), scope)?;
             binder.apply_postponed_types(postponed_count);
             Ok(bound)
@@ -201,6 +202,7 @@ impl Binder<'_> {
             column.untyped_value = None;
             for (branch, value) in branches.iter_mut().zip(values) {
                 self.record_parameter_types(&value);
+                self.inherit_sorting(column.variable, &value);
                 branch.columns[index].variable = self.define_column(&mut branch.block, &column.name, value);
             }
         }

@@ -142,10 +142,12 @@ impl ExpressionBinder<'_, '_> {
         let frame = read_frame(&specification, location)?;
         let (function, data_type) = operands.bind_function(syntax, frame)?;
         if let WindowFunction::Aggregate(aggregate, _) = &function {
-            super::aggregate::check_float_order(
+            let (is_ordered, argument) = (!specification.order_by.is_empty(), aggregate.argument.as_ref());
+            operands.binder.binder.check_float_order(
                 &aggregate.function,
                 &data_type,
-                !specification.order_by.is_empty(),
+                is_ordered,
+                argument,
                 location,
             )?;
         }
@@ -201,6 +203,7 @@ impl OperandBinder<'_, '_, '_> {
         let binder = &mut *self.binder.binder;
         let placeholder = binder.variables.create_variable(&target.name, target.value.data_type.clone());
         binder.collations.define_computed_column(placeholder, &target.value);
+        binder.inherit_sorting(placeholder, &target.value);
         self.calls.operands.push(target);
         self.calls.placeholders.push(placeholder);
         placeholder
