@@ -4,6 +4,7 @@
 
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
+use livejoin_writer::INCOMPLETE_RESTORE_MESSAGE;
 
 use crate::ApiError;
 
@@ -35,9 +36,8 @@ impl Directory {
 
     /// A restore writes the application last. Deploying the directory over its rows would serve a part of the backup.
     pub fn refuse_incomplete_restore(&mut self) {
-        let message = "the log holds an incomplete restore; empty it and restore again";
-        tracing::error!(message);
-        self.error = Some(ApiError::InvalidApplication(message.to_owned()));
+        tracing::error!(message = INCOMPLETE_RESTORE_MESSAGE);
+        self.error = Some(ApiError::InvalidApplication(INCOMPLETE_RESTORE_MESSAGE.to_owned()));
     }
 
     /// Returns the log's first application, or logs why the directory is not a valid one.

@@ -46,6 +46,9 @@ pub enum ApiError {
     Unavailable(&'static str),
     #[error("operation {index}: {cause}")]
     Operation { index: usize, cause: Box<ApiError> },
+    /// The stored answer to an earlier attempt of the transaction.
+    #[error("{message}")]
+    Replayed { status: u16, code: String, message: String },
 }
 
 impl ApiError {
@@ -53,11 +56,11 @@ impl ApiError {
         self.classify_error().0
     }
 
-    pub fn get_code(&self) -> &'static str {
+    pub fn get_code(&self) -> &str {
         self.classify_error().1
     }
 
-    fn classify_error(&self) -> (u16, &'static str) {
+    fn classify_error(&self) -> (u16, &str) {
         match self {
             Self::MalformedRequest(_) => (400, "malformed_request"),
             Self::UnknownTable { .. } => (400, "unknown_table"),
@@ -76,6 +79,7 @@ impl ApiError {
             Self::TooLarge { .. } => (413, "too_large"),
             Self::Unavailable(_) => (503, "unavailable"),
             Self::Operation { cause, .. } => cause.classify_error(),
+            Self::Replayed { status, code, .. } => (*status, code),
         }
     }
 

@@ -6,6 +6,7 @@
 //! A large transaction is executed in slices. No other one runs in between, but heartbeats and the acknowledgements of
 //! earlier commits are handled, so its size cannot cost the writer its lease.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,10 +20,13 @@ use livejoin_writer::{
 
 use crate::idempotency::IdempotentRequest;
 use crate::transaction::{NetChange, Operations, WriteSet};
-use crate::{ApiError, Transaction};
+use crate::{ApiError, Precondition, Transaction};
 
 /// The operations that one call validates, and the keys that it changes: about 5 ms of work.
 const SLICE_ROW_COUNT: usize = 128 * RowStore::PREFETCH_ROW_COUNT;
+
+/// At this many, the rejections that await the next commit get a commit of their own.
+const UNSTORED_REJECTION_COUNT_MAX: usize = 1024;
 
 #[derive(Clone, Copy)]
 enum Progress {
@@ -50,7 +54,9 @@ pub(crate) enum Execution {
 
 pub(crate) struct Executor {
     write_set: WriteSet,
-    buckets: KeyBuckets,
+    pub buckets: KeyBuckets,
+    /// By idempotency key: the rows of the pipelined transactions that were rejected since the last commit.
+    unstored_rejections: BTreeMap<[u8; 16], Vec<u8>>,
     version_row: Vec<u8>,
     suspended: Option<Progress>,
 }
@@ -68,6 +74,14 @@ pub(crate) struct Context<'a> {
 }
 
 impl OpenCommit for Context<'_> {
+    fn get_version(&self) -> Version {
+        self.writer.get_version()
+    }
+
+    fn get_schema(&self) -> &Schema {
+        self.schema
+    }
+
     fn get_store(&self) -> &RowStore {
         self.store
     }
@@ -82,8 +96,14 @@ impl OpenCommit for Context<'_> {
 }
 
 impl Executor {
-    pub fn new(seed: u64, now: Instant) -> Self {
-        Self { write_set: WriteSet::new(seed), buckets: KeyBuckets::new(now), version_row: Vec::new(), suspended: None }
+    pub fn new(seed: u64, store: &RowStore, now: Instant) -> Self {
+        Self {
+            write_set: WriteSet::new(seed),
+            buckets: KeyBuckets::new(store, now),
+            unstored_rejections: BTreeMap::new(),
+            version_row: Vec::new(),
+            suspended: None,
+        }
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -99,20 +119,32 @@ impl Executor {
         &mut self,
         context: &mut Context<'_>,
         transaction: &mut Transaction,
-        required_timeline: Option<u32>,
+        precondition: Precondition,
     ) -> Execution {
         let prepared = transaction.get_prepared(context.schema);
         if let Some(outcome) = prepared.idempotency_key.and_then(|request| request.find_outcome(context.store)) {
             return outcome.map_or_else(Execution::Rejected, Execution::Replayed);
         }
         let version = context.writer.get_version();
-        if let Some(timeline) = required_timeline.filter(|&timeline| timeline != version.timeline) {
+        if let Some(timeline) = precondition.timeline.filter(|&timeline| timeline != version.timeline) {
             return Execution::Rejected(ApiError::TimelineNotCurrent { timeline, version });
         }
-        match prepared.operations {
+        let execution = match prepared.operations {
             Ok(operations) => self.commit_operations(context, operations, prepared.idempotency_key),
             Err(error) => Execution::Rejected(error.clone()),
+        };
+        // A primary of version 12 would not move the key of a stored rejection to the current bucket.
+        if let (Execution::Rejected(error), Some(request)) = (&execution, prepared.idempotency_key)
+            && precondition.generation.is_some()
+            && context.schema.cluster_version >= 13
+        {
+            self.unstored_rejections.insert(request.key.0, request.encode_rejection(error));
+            if self.unstored_rejections.len() >= UNSTORED_REJECTION_COUNT_MAX {
+                context.writer.add_commit(version.position + 1);
+                self.update_system_rows(context, None, None);
+            }
         }
+        execution
     }
 
     fn commit_operations(
@@ -164,20 +196,23 @@ impl Executor {
         idempotency_key: Option<IdempotentRequest>,
         mutation_id: Option<MutationId>,
     ) {
+        let now = context.now;
+        let mut key_count = usize::from(idempotency_key.is_some()) + usize::from(mutation_id.is_some());
+        while let Some((key, row)) = self.unstored_rejections.pop_first() {
+            if idempotency_key.is_none_or(|request| request.key.0 != key) {
+                self.buckets.write_key(context, &key, &row, now);
+                key_count += 1;
+            }
+        }
         if let Some(request) = idempotency_key {
-            let stream = self.buckets.choose_stream(context.store, context.writer.get_version(), context.now);
             self.version_row.clear();
             request.append_row(&mut self.version_row, context.writer.get_version());
-            let change = NetChange { stream, key: &request.key.0, row: Some(&self.version_row), compressed_row: None };
-            apply_change(context, change);
+            self.buckets.write_key(context, &request.key.0, &self.version_row, now);
         }
-        let (version, partition_count, now) =
-            (context.writer.get_version(), context.schema.partition_count, context.now);
         if let Some(id) = mutation_id {
-            id.write_rows(context, &mut self.buckets, version, partition_count, now);
+            id.write_rows(context, &mut self.buckets, now);
         }
-        let key_count = usize::from(idempotency_key.is_some()) + usize::from(mutation_id.is_some());
-        delete_expired_keys(context, &mut self.buckets, version.position, key_count, now);
+        delete_expired_keys(context, &mut self.buckets, key_count, now);
     }
 
     fn apply_write_set(&mut self, context: &mut Context<'_>, operations: &Operations, slice: Range<usize>) {

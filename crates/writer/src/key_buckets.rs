@@ -3,13 +3,14 @@
 //! The keys of about two seconds share one stream (a bucket), and each commit deletes a few keys of one expired bucket, so a
 //! commit record names about two streams more.
 //!
-//! Age is measured on the monotonic clock, from the commit of the last write to a bucket or from this writer's activation.
-//! A clock jump, an outage of the log or a failover can therefore only extend the life of a key.
+//! Age is the time on the monotonic clocks of the active writers since the commit of the last write to a bucket. Each
+//! rotation stores the ages, and the next writer continues from them. A clock jump, an outage of the log or a failover can
+//! therefore only extend the life of a key.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use livejoin_data::{PartitionId, StreamId};
+use livejoin_data::{Change, Datum, PartitionId, Row, Schema, StreamId, encode_row};
 use livejoin_progress::Version;
 
 use crate::{RowAccess, RowStore, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
@@ -20,20 +21,38 @@ const RETENTION: Duration = Duration::from_secs(330);
 const BUCKET_DURATION: Duration = Duration::from_secs(2);
 
 /// Stream 0 gets no new keys, because a PostgreSQL source scans it for its checkpoint.
-const FIRST_BUCKET: usize = 1;
+pub(crate) const FIRST_BUCKET: usize = 1;
+
+/// The row of stream 0 that has the age of each bucket, in seconds.
+const AGES_KEY: &[u8] = b"key-bucket-ages-1";
 
 const EXPIRY_BATCH_COUNT: usize = RowStore::PREFETCH_ROW_COUNT;
 
 /// A 128-bit hash. Rows with a key of another length never expire.
 pub(crate) type HashedKey = [u8; 16];
 
+/// A writer's newest commit.
+pub trait OpenCommit {
+    fn get_version(&self) -> Version;
+    fn get_schema(&self) -> &Schema;
+    fn get_store(&self) -> &RowStore;
+    /// Changes the store and the log.
+    fn apply_change(&mut self, stream: StreamId, change: Change<'_>);
+    /// Changes only the log.
+    fn add_log_change(&mut self, stream: StreamId, change: Change<'_>);
+}
+
 pub struct KeyBuckets {
     /// Indexed by partition.
-    last_write_times: Vec<Instant>,
+    expiration_times: Vec<Instant>,
+    /// By bucket: the number of partitions for which `copy_mutation_rows` has visited it since its last write, or 0.
+    pub(crate) copied_partition_counts: Vec<u32>,
     /// By bucket: the version of its last write, until that is committed.
     uncommitted_versions: BTreeMap<usize, Version>,
-    current_bucket: usize,
+    pub(crate) current_bucket: usize,
     next_rotation_at: Instant,
+    /// That of the last rotation. A rewind may discard the stored ages.
+    rotation_timeline: u32,
     /// Keys that were in an expired bucket when it was scanned.
     expired_keys: Vec<HashedKey>,
     next_scan_at: Instant,
@@ -43,44 +62,74 @@ impl KeyBuckets {
     /// More than the one key that a commit adds, so that a backlog shrinks.
     pub const EXPIRED_KEYS_PER_COMMIT: usize = 2;
 
-    pub fn new(now: Instant) -> Self {
+    /// Continues from the ages in `store`.
+    pub fn new(store: &RowStore, now: Instant) -> Self {
+        let ages_row = store.get_row(SYSTEM_TABLE, AGES_KEY).map(|stored| stored.row).unwrap_or_default();
+        let get_expiration_time = |bucket| {
+            let age_s = Row::new(&ages_row).get(bucket).as_integer().unwrap_or(0);
+            now + RETENTION.saturating_sub(Duration::from_secs(age_s as u64))
+        };
         Self {
-            last_write_times: vec![now; SYSTEM_PARTITION_COUNT as usize],
+            expiration_times: (0..SYSTEM_PARTITION_COUNT as usize).map(get_expiration_time).collect(),
+            copied_partition_counts: vec![0; SYSTEM_PARTITION_COUNT as usize],
             uncommitted_versions: BTreeMap::new(),
             current_bucket: FIRST_BUCKET,
             next_rotation_at: now,
+            rotation_timeline: 0,
             expired_keys: Vec::new(),
-            next_scan_at: now + RETENTION,
+            next_scan_at: now,
         }
     }
 
-    /// Returns the stream for the key of the commit at `version`.
-    /// Rotates only to an empty bucket, since a write postpones a bucket's expiry.
-    pub fn choose_stream(&mut self, store: &RowStore, version: Version, now: Instant) -> StreamId {
-        if now >= self.next_rotation_at {
-            self.next_rotation_at = now + BUCKET_DURATION;
-            let is_empty = |&bucket: &usize| store.iterate_keys(get_stream(bucket)).next().is_none();
-            self.current_bucket =
-                (FIRST_BUCKET..self.last_write_times.len()).find(is_empty).unwrap_or(self.current_bucket);
+    pub fn count_keys(store: &RowStore) -> usize {
+        store.get_row_count(SYSTEM_TABLE) - usize::from(store.find_row(SYSTEM_TABLE, AGES_KEY).is_some())
+    }
+
+    /// Stores `row` in the current bucket, in place of an earlier row of `key`.
+    pub fn write_key(&mut self, commit: &mut impl OpenCommit, key: &HashedKey, row: &[u8], now: Instant) {
+        let Version { timeline, position } = commit.get_version();
+        if now >= self.next_rotation_at || timeline != self.rotation_timeline {
+            self.rotate_bucket(commit, now);
         }
-        self.last_write_times[self.current_bucket] = now;
-        self.uncommitted_versions.insert(self.current_bucket, version);
-        get_stream(self.current_bucket)
+        self.expiration_times[self.current_bucket] = now + RETENTION;
+        self.copied_partition_counts[self.current_bucket] = 0;
+        self.uncommitted_versions.insert(self.current_bucket, commit.get_version());
+        let stream = get_stream(self.current_bucket);
+        let previous_partition = commit.get_store().find_row(SYSTEM_TABLE, key).map(|(partition, _)| partition);
+        if let Some(partition) = previous_partition.filter(|&partition| partition != stream.partition) {
+            commit.apply_change(StreamId { partition, ..stream }, Change { position, key, row: None });
+        }
+        commit.apply_change(stream, Change { position, key, row: Some(row) });
+    }
+
+    /// Rotates only to an empty bucket, since a write postpones a bucket's expiry.
+    fn rotate_bucket(&mut self, commit: &mut impl OpenCommit, now: Instant) {
+        let Version { timeline, position } = commit.get_version();
+        (self.next_rotation_at, self.rotation_timeline) = (now + BUCKET_DURATION, timeline);
+        let is_empty = |&bucket: &usize| commit.get_store().iterate_keys(get_stream(bucket)).next().is_none();
+        self.current_bucket = (FIRST_BUCKET..self.expiration_times.len()).find(is_empty).unwrap_or(self.current_bucket);
+        self.expiration_times[self.current_bucket] = now + RETENTION;
+        // A writer of version 12 would add keys without updating the ages.
+        if commit.get_schema().cluster_version >= 13 {
+            let get_age = |&time: &Instant| RETENTION.saturating_sub(time.saturating_duration_since(now)).as_secs();
+            let row = encode_row(self.expiration_times.iter().map(|time| Datum::Integer(get_age(time) as i64)));
+            commit.apply_change(get_stream(0), Change { position, key: AGES_KEY, row: Some(&row) });
+        }
     }
 
     /// Restarts the age of each bucket that had an uncommitted write. Must precede `take_expired_key` at each `now`.
     pub fn observe_commits(&mut self, committed_version: Version, now: Instant) {
         self.uncommitted_versions.retain(|bucket, version| {
-            self.last_write_times[*bucket] = now;
+            self.expiration_times[*bucket] = now + RETENTION;
             *version > committed_version
         });
     }
 
     /// Returns a stored key that may be deleted, with its stream.
     pub fn take_expired_key(&mut self, store: &RowStore, now: Instant) -> Option<(StreamId, HashedKey)> {
-        let is_expired = |bucket: usize| now >= self.last_write_times[bucket] + RETENTION;
+        let is_expired = |bucket: usize| now >= self.expiration_times[bucket];
         if self.expired_keys.is_empty() && now >= self.next_scan_at {
-            let buckets = (0..self.last_write_times.len()).filter(|&bucket| is_expired(bucket));
+            let buckets = (0..self.expiration_times.len()).filter(|&bucket| is_expired(bucket));
             let keys = buckets.flat_map(|bucket| store.iterate_keys(get_stream(bucket)));
             self.expired_keys.extend(keys.flat_map(|key| HashedKey::try_from(&*key)).take(EXPIRY_BATCH_COUNT));
             let accesses = self.expired_keys.iter().map(|key| &key[..]);
@@ -96,6 +145,6 @@ impl KeyBuckets {
     }
 }
 
-fn get_stream(bucket: usize) -> StreamId {
+pub(crate) fn get_stream(bucket: usize) -> StreamId {
     StreamId { table: SYSTEM_TABLE, partition: PartitionId(bucket as u32) }
 }

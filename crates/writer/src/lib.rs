@@ -18,11 +18,11 @@ mod undo;
 mod workers;
 
 pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_clock};
-pub use key_buckets::KeyBuckets;
+pub use key_buckets::{KeyBuckets, OpenCommit};
 pub use livejoin_sql::withdraw_routings;
 pub use load_batch::{LoadBatch, LoadedTable};
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
-pub use mutation_ids::{MutationId, MutationIds, OpenCommit, delete_expired_keys};
+pub use mutation_ids::{MutationId, MutationIds, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{
     BUILT_IN_TABLES, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, WriterReplica, list_streams,
@@ -35,3 +35,6 @@ pub use store::{
 };
 pub use undo::UndoLog;
 pub use workers::ReplicaWorkers;
+
+/// Why a writer refuses a log that has commits of a restore, but no application.
+pub const INCOMPLETE_RESTORE_MESSAGE: &str = "the log holds an incomplete restore; empty it and restore again";

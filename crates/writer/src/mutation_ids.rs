@@ -4,18 +4,21 @@
 //! it is durable, replicated and rewound together with it, and a reader of the log finds it in the same record.
 //!
 //! The id of a client's mutation also gets a row of `MUTATION_TABLE`, for engines. Like a routing, that row is only in the log:
-//! the system row has everything that is needed to delete it.
+//! the system row lists its partitions, and so has everything that is needed to delete it. Before a deploy changes the
+//! number of partitions, each row is copied to its new partition, where no view reads it until that deploy.
 
+use std::borrow::Cow;
 use std::time::Instant;
 
 use livejoin_data::{
-    Change, ClientMutation, Datum, MUTATION_TABLE, PartitionId, Row, StreamId, encode_key, encode_row, get_partition,
+    Change, ClientMutation, Datum, MUTATION_TABLE, PartitionId, Row, Schema, StreamId, append_datum, encode_key,
+    encode_row, get_partition,
 };
 use livejoin_progress::Version;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::key_buckets::{HashedKey, KeyBuckets};
-use crate::{RowStore, SYSTEM_TABLE, WriterReplica};
+use crate::key_buckets::{FIRST_BUCKET, HashedKey, KeyBuckets, OpenCommit, get_stream};
+use crate::{LogWriter, RowStore, SYSTEM_TABLE, WriterReplica};
 
 /// Separates the ids from idempotency keys. It is part of the log's format.
 const HASH_SEED: u64 = 1;
@@ -44,78 +47,119 @@ impl MutationId {
         Some(Version::new(row.get(0).as_integer()? as u32, row.get(1).as_integer()? as u64))
     }
 
-    /// Adds the id to the commit at `version`, in an application with `partition_count` partitions.
-    pub fn write_rows(
-        self,
-        commit: &mut impl OpenCommit,
-        buckets: &mut KeyBuckets,
-        version: Version,
-        partition_count: u32,
-        now: Instant,
-    ) {
-        let existing_partition = commit.get_store().find_row(SYSTEM_TABLE, &self.key).map(|(partition, _)| partition);
-        if existing_partition.is_some() && self.find_version(commit.get_store()) == Some(version) {
+    pub fn write_rows(self, commit: &mut impl OpenCommit, buckets: &mut KeyBuckets, now: Instant) {
+        let version = commit.get_version();
+        if self.find_version(commit.get_store()) == Some(version) {
             return;
         }
-        let position = version.position;
-        let stream = buckets.choose_stream(commit.get_store(), version, now);
-        if let Some(partition) = existing_partition.filter(|&partition| partition != stream.partition) {
-            commit.apply_change(StreamId { partition, ..stream }, Change { position, key: &self.key, row: None });
-        }
-        let version_datums = [Datum::Integer(version.timeline.into()), Datum::Integer(position as i64)];
-        let mut system_row = encode_row(version_datums);
+        let mut system_row = encode_row([version.timeline.into(), version.position as i64].map(Datum::Integer));
         if let Some(ClientMutation { client_id, sequence }) = self.client_mutation {
-            let key_datums = [Datum::Uuid(client_id), Datum::Integer(sequence.into())];
-            let partition = get_partition(key_datums[0], partition_count);
-            system_row.extend(encode_row(key_datums.into_iter().chain([Datum::Integer(partition.0.into())])));
-            let (key, row) = (encode_key(key_datums), encode_row(key_datums.into_iter().chain(version_datums)));
-            let stream = StreamId { table: MUTATION_TABLE, partition };
-            commit.add_log_change(stream, Change { position, key: &key, row: Some(&row) });
+            system_row.extend(encode_row([Datum::Uuid(client_id), Datum::Integer(sequence.into())]));
+            let partition = commit.get_schema().get_partition(Datum::Uuid(client_id));
+            delete_mutation_rows(commit, &self.key, Some(partition));
+            add_mutation_row(commit, &mut system_row, partition);
         }
-        commit.apply_change(stream, Change { position, key: &self.key, row: Some(&system_row) });
+        buckets.write_key(commit, &self.key, &system_row, now);
     }
 }
 
-/// A writer's newest commit.
-pub trait OpenCommit {
-    fn get_store(&self) -> &RowStore;
-    /// Changes the store and the log.
-    fn apply_change(&mut self, stream: StreamId, change: Change<'_>);
-    /// Changes only the log.
-    fn add_log_change(&mut self, stream: StreamId, change: Change<'_>);
+/// Writes the row of `MUTATION_TABLE` that belongs to `system_row`, and appends `partition` to that.
+fn add_mutation_row(commit: &mut impl OpenCommit, system_row: &mut Vec<u8>, partition: PartitionId) {
+    let [timeline, position, client_id, sequence] = [0, 1, 2, 3].map(|index| Row::new(system_row).get(index));
+    let (key, row) = (encode_key([client_id, sequence]), encode_row([client_id, sequence, timeline, position]));
+    let change = Change { position: commit.get_version().position, key: &key, row: Some(&row) };
+    commit.add_log_change(StreamId { table: MUTATION_TABLE, partition }, change);
+    append_datum(system_row, Datum::Integer(partition.0.into()));
 }
 
-/// Deletes a few expired mutation ids or idempotency keys in the commit at `position`, which has added `key_count` of them.
-pub fn delete_expired_keys(
-    commit: &mut impl OpenCommit,
-    buckets: &mut KeyBuckets,
-    position: u64,
-    key_count: usize,
-    now: Instant,
-) {
+/// Deletes the rows of `MUTATION_TABLE` that belong to the system row `key`, except in `kept_partition`.
+fn delete_mutation_rows(commit: &mut impl OpenCommit, key: &HashedKey, kept_partition: Option<PartitionId>) {
+    let stored = commit.get_store().get_row(SYSTEM_TABLE, key);
+    let Some(system_row) = stored.filter(|it| is_client_mutation(&it.row)).map(|it| it.row.into_owned()) else {
+        return;
+    };
+    let key = encode_key([2, 3].map(|index| Row::new(&system_row).get(index)));
+    let change = Change { position: commit.get_version().position, key: &key, row: None };
+    for partition in iterate_partitions(&system_row).filter(|&partition| Some(partition) != kept_partition) {
+        commit.add_log_change(StreamId { table: MUTATION_TABLE, partition }, change);
+    }
+}
+
+fn is_client_mutation(system_row: &[u8]) -> bool {
+    matches!(Row::new(system_row).get(2), Datum::Uuid(_))
+}
+
+fn iterate_partitions(system_row: &[u8]) -> impl Iterator<Item = PartitionId> {
+    Row::new(system_row)
+        .iter_encoded()
+        .skip(4)
+        .filter_map(|value| Some(PartitionId(value.decode().as_integer()? as u32)))
+}
+
+/// Deletes a few expired mutation ids or idempotency keys in a commit that has added `key_count` of them.
+pub fn delete_expired_keys(commit: &mut impl OpenCommit, buckets: &mut KeyBuckets, key_count: usize, now: Instant) {
     for _ in 0..KeyBuckets::EXPIRED_KEYS_PER_COMMIT * key_count.max(1) {
         let Some((stream, key)) = buckets.take_expired_key(commit.get_store(), now) else { break };
-        if let Some((stream, key)) = find_mutation_row(commit.get_store(), &key) {
-            commit.add_log_change(stream, Change { position, key: &key, row: None });
-        }
-        commit.apply_change(stream, Change { position, key: &key, row: None });
+        delete_mutation_rows(commit, &key, None);
+        commit.apply_change(stream, Change { position: commit.get_version().position, key: &key, row: None });
     }
 }
 
-/// Returns the stream and the key of the row of `MUTATION_TABLE` that belongs to the system row `key`.
-fn find_mutation_row(store: &RowStore, key: &HashedKey) -> Option<(StreamId, Vec<u8>)> {
-    let stored = store.get_row(SYSTEM_TABLE, key)?;
-    let row = Row::new(&stored.row);
-    let partition = PartitionId(row.get(4).as_integer()? as u32);
-    Some((StreamId { table: MUTATION_TABLE, partition }, encode_key([row.get(2), row.get(3)])))
+impl KeyBuckets {
+    /// Lists the buckets that `copy_mutation_rows` has yet to visit for `partition_count`.
+    fn iterate_uncopied_buckets(&self, store: &RowStore, partition_count: u32) -> impl Iterator<Item = usize> {
+        let buckets = self.copied_partition_counts.iter().enumerate().skip(FIRST_BUCKET);
+        let buckets = buckets.filter(move |(_, count)| **count != partition_count).map(|(bucket, _)| bucket);
+        buckets.filter(|&bucket| store.iterate_keys(get_stream(bucket)).next().is_some())
+    }
+
+    /// Must follow a rewind of the store, which may discard copies.
+    pub fn forget_copies(&mut self) {
+        self.copied_partition_counts.fill(0);
+    }
+
+    pub fn count_uncopied_buckets(&self, store: &RowStore, partition_count: u32) -> usize {
+        self.iterate_uncopied_buckets(store, partition_count).count()
+    }
+
+    /// Gives the client mutations of up to `bucket_count` buckets their rows among `partition_count` partitions. A deploy
+    /// of that count must directly follow a call that visits all, and earlier calls keep that one short.
+    pub fn copy_mutation_rows(&mut self, commit: &mut impl OpenCommit, partition_count: u32, bucket_count: usize) {
+        let mut buckets = Vec::from_iter(self.iterate_uncopied_buckets(commit.get_store(), partition_count));
+        // The current bucket would have to be visited again.
+        buckets.sort_by_key(|&bucket| bucket == self.current_bucket);
+        for bucket in buckets.into_iter().take(bucket_count) {
+            self.copied_partition_counts[bucket] = partition_count;
+            let stream = get_stream(bucket);
+            for key in Vec::from_iter(commit.get_store().iterate_keys(stream).map(Cow::into_owned)) {
+                let stored = commit.get_store().get_row(SYSTEM_TABLE, &key).expect("the bucket has the key");
+                let partition = get_partition(Row::new(&stored.row).get(2), partition_count);
+                if is_client_mutation(&stored.row) && iterate_partitions(&stored.row).all(|it| it != partition) {
+                    let mut system_row = stored.row.into_owned();
+                    add_mutation_row(commit, &mut system_row, partition);
+                    let position = commit.get_version().position;
+                    commit.apply_change(stream, Change { position, key: &key, row: Some(&system_row) });
+                }
+            }
+        }
+    }
 }
 
 struct ReplicaCommit<'a, AddChange> {
     replica: &'a mut WriterReplica,
+    version: Version,
     add_change: AddChange,
 }
 
 impl<AddChange: FnMut(StreamId, Change<'_>)> OpenCommit for ReplicaCommit<'_, AddChange> {
+    fn get_version(&self) -> Version {
+        self.version
+    }
+
+    fn get_schema(&self) -> &Schema {
+        self.replica.get_application().expect("a commit follows a deploy").get_schema()
+    }
+
     fn get_store(&self) -> &RowStore {
         self.replica.get_store()
     }
@@ -136,8 +180,8 @@ pub struct MutationIds {
 }
 
 impl MutationIds {
-    pub fn new(now: Instant) -> Self {
-        Self { buckets: KeyBuckets::new(now) }
+    pub fn new(store: &RowStore, now: Instant) -> Self {
+        Self { buckets: KeyBuckets::new(store, now) }
     }
 
     /// See `KeyBuckets::observe_commits`.
@@ -155,10 +199,26 @@ impl MutationIds {
         now: Instant,
         add_change: impl FnMut(StreamId, Change<'_>),
     ) {
-        let partition_count = replica.get_application().map_or(1, |it| it.get_schema().partition_count);
-        let commit = &mut ReplicaCommit { replica, add_change };
-        ids.iter().for_each(|id| id.write_rows(commit, &mut self.buckets, version, partition_count, now));
-        delete_expired_keys(commit, &mut self.buckets, version.position, ids.len(), now);
+        let commit = &mut ReplicaCommit { replica, version, add_change };
+        ids.iter().for_each(|id| id.write_rows(commit, &mut self.buckets, now));
+        delete_expired_keys(commit, &mut self.buckets, ids.len(), now);
+    }
+
+    /// Adds `KeyBuckets::copy_mutation_rows` to the newest commit of `writer`, unless the deployed application has
+    /// `partition_count` partitions.
+    pub fn copy_rows(
+        &mut self,
+        replica: &mut WriterReplica,
+        writer: &mut LogWriter,
+        partition_count: u32,
+        bucket_count: usize,
+    ) {
+        if replica.get_application().is_some_and(|it| it.get_schema().partition_count != partition_count) {
+            let version = writer.get_version();
+            let add_change = |stream, change: Change<'_>| writer.add_change(stream, change);
+            let commit = &mut ReplicaCommit { replica, version, add_change };
+            self.buckets.copy_mutation_rows(commit, partition_count, bucket_count);
+        }
     }
 }
 
@@ -168,6 +228,7 @@ mod tests {
     use std::time::Duration;
 
     use livejoin_reader::ReaderConfig;
+    use livejoin_sql::{Application, ApplicationSource};
 
     use super::*;
 
@@ -179,15 +240,18 @@ mod tests {
             pending_bytes_max: 0,
         });
         replica.enable_undo(0);
-        replica.set_application(None);
+        replica.set_application(Some(Application::compile(&ApplicationSource::default(), None).unwrap().into()));
         let started_at = Instant::now();
-        let mut mutation_ids = MutationIds::new(started_at);
+        let mut mutation_ids = MutationIds::new(replica.get_store(), started_at);
         let client_id = "00000000-0000-4000-8000-000000000000";
         let create_id = |position: u64| MutationId::new(format!("{client_id}:{position}").as_bytes()).unwrap();
         let mut logged_keys = BTreeSet::new();
-        // One commit per second, each of which also reuses id 0.
+        // One commit per second, each of which also reuses id 0. The second half has a new writer every 100 s.
         for position in 1..2000 {
             let (version, now) = (Version::new(1, position), started_at + Duration::from_secs(position));
+            if position > 1000 && position % 100 == 0 {
+                mutation_ids = MutationIds::new(replica.get_store(), now);
+            }
             mutation_ids.add_commit(&mut replica, version, &[position, 0].map(create_id), now, |stream, change| {
                 match change.row {
                     _ if stream.table != MUTATION_TABLE => {}
@@ -199,8 +263,8 @@ mod tests {
             let (store, old_position) = (replica.get_store(), position.saturating_sub(300).max(1));
             assert_eq!(create_id(old_position).find_version(store), Some(Version::new(1, old_position)));
             assert_eq!(create_id(0).find_version(store), Some(version));
-            assert!(store.get_row_count(SYSTEM_TABLE) < 345, "position {position}");
-            assert_eq!(logged_keys.len(), store.get_row_count(SYSTEM_TABLE));
+            assert!(KeyBuckets::count_keys(store) < if position > 1000 { 355 } else { 345 }, "position {position}");
+            assert_eq!(logged_keys.len(), KeyBuckets::count_keys(store));
         }
     }
 }

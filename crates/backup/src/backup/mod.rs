@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_data::{InputId, StreamId};
+use livejoin_data::{InputId, StreamId, get_mutation_table};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::RecordPoint;
@@ -81,6 +81,7 @@ impl BackupJob {
         let decoded = Application::decode(&application).context("cannot decode the log's application")?;
         self.unrequested_streams = list_streams(Some(&decoded)).into_iter().collect();
         self.unrequested_streams.extend(decoded.get_schema().list_routing_streams());
+        self.unrequested_streams.extend(decoded.get_schema().list_streams(get_mutation_table()));
         self.head = Some(state.head);
         self.get_file().write_header(&Header { version: state.head.version, timelines: state.timelines, application })
     }

@@ -117,6 +117,30 @@ fn restore_the_rows_of_routings() {
 }
 
 #[test]
+fn restore_the_rows_of_mutations() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        let client_id = "00000000-0000-4000-8000-000000000001";
+        let body = json!({"operations": [], "mutation_id": format!("{client_id}:7")});
+        get_version(&cluster).await;
+        let request = cluster.create_request(reqwest::Method::POST, "primary-0", "/v1/transactions");
+        request.json(&body).send().await.unwrap().error_for_status().unwrap();
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.replace_log().await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+
+        let token = cluster.run_command("token").await.unwrap();
+        let (params, version) = (json!({"client_id": client_id}), get_version(&cluster).await);
+        let body = json!({"query": "livejoin.mutations", "params": params, "minimum_version": version});
+        let request = cluster.client.post(cluster.get_client_url("gateway-0") + "/v1/query").bearer_auth(token.trim());
+        let answer: Value = request.json(&body).send().await.unwrap().json().await.unwrap();
+        assert_eq!(answer["rows"][0][0], 7, "{answer}");
+    });
+}
+
+#[test]
 fn refuse_to_deploy_over_an_interrupted_restore() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;

@@ -219,6 +219,19 @@ fn keep_the_log_of_a_simulated_primary_when_a_postgres_source_starts() {
 }
 
 #[test]
+fn refuse_a_postgres_source_on_an_interrupted_restore() {
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    database.connect().batch_execute(SCHEMA).unwrap();
+    run_test(async {
+        let cluster = Cluster::start_cluster(&[]).await;
+        cluster.run_command("restore --input=missing").await.unwrap_err();
+        let _source = spawn_source(&cluster, &database);
+        let has_refused = async || cluster.read_logs().contains("the log holds an incomplete restore");
+        wait_until("the source refuses the log", has_refused).await;
+    });
+}
+
+#[test]
 fn restore_a_released_backup_from_a_pipe() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;

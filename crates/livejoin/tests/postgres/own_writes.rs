@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 
-use crate::cluster::{ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_http_client};
+use crate::cluster::{ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_command, create_http_client, create_token};
 use crate::database::{Database, query_flush_lsn, query_integer};
 use crate::recorder::sync_to_version;
 use crate::restores::{insert_row, query_rows_at_version};
@@ -210,6 +211,61 @@ fn confirm_no_lost_commit_after_the_new_primary_has_passed_its_lsn() {
     assert_eq!(insert_row(&failover.standby, 2, 1 << 20).query_rows(&failover.cluster), json!([[2]]));
     assert_eq!(lost.query_rows(&failover.cluster), "rewound");
     assert_eq!(lost.request_version(&failover.cluster), Err(json!("outcome_unknown")));
+}
+
+/// Commits the row `id` as the mutation `id` of a client of its own, and returns its version.
+fn commit_client_mutation(cluster: &Cluster, server: &TestPostgres, id: u32) -> Version {
+    let mutation = Mutation { id: format!("{}:{id}", format_client_id(id)), version: OnceCell::new() };
+    server.connect().batch_execute(&format!("INSERT INTO items VALUES ({id}, 1); {}", mutation.format_sql())).unwrap();
+    mutation.get_version(cluster)
+}
+
+fn format_client_id(id: u32) -> String {
+    format!("00000000-0000-4000-8000-{id:012}")
+}
+
+/// Returns the `ids` that `livejoin.mutations` confirms at or above `version`.
+fn list_confirmed_ids(cluster: &Cluster, ids: RangeInclusive<u32>, version: Version) -> Vec<u32> {
+    let is_confirmed = |id: &u32| {
+        let params = json!({"client_id": format_client_id(*id)});
+        let body = json!({"query": "livejoin.mutations", "params": params, "minimum_version": version});
+        cluster.wait_for("the query is answered", || {
+            let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+            let request = request.bearer_auth(create_token()).json(&body);
+            let response: Value = block_on(async { request.send().await?.json().await }).ok()?;
+            Some(!response["rows"].as_array()?.is_empty())
+        })
+    };
+    ids.filter(is_confirmed).collect()
+}
+
+#[test]
+fn list_no_mutation_of_a_lost_commit_that_the_log_keeps() {
+    let mut failover = Failover::start();
+    commit_client_mutation(&failover.cluster, &failover.primary.server, 1);
+    // No fork goes below the snapshot of this reload.
+    failover.primary.execute("DROP PUBLICATION livejoin");
+    failover.cluster.wait_for_timeline_above(1);
+    let version = commit_client_mutation(&failover.cluster, &failover.primary.server, 2);
+    assert_eq!(list_confirmed_ids(&failover.cluster, 1..=3, version), [1, 2]);
+    failover.primary.server.stop("immediate");
+    failover.promote_standby();
+    failover.move_url();
+    failover.cluster.wait_for_timeline_above(version.timeline);
+    let version = commit_client_mutation(&failover.cluster, &failover.standby, 3);
+    assert_eq!(query_rows_at_version(&failover.cluster, version), json!([[3]]));
+    assert_eq!(list_confirmed_ids(&failover.cluster, 1..=3, version), [3]);
+}
+
+#[test]
+fn list_the_mutations_from_before_a_change_of_the_partition_count() {
+    let Failover { cluster, primary, .. } = Failover::start();
+    (1..=4).for_each(|id| _ = commit_client_mutation(&cluster, &primary.server, id));
+    std::fs::write(cluster.get_path("livejoin.toml"), "[partitioning]\ncolumn = \"team_id\"\ncount = 37").unwrap();
+    let output = create_command(&cluster.get_path("")).args(["deploy", "--app", "."]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let version = commit_client_mutation(&cluster, &primary.server, 5);
+    assert_eq!(list_confirmed_ids(&cluster, 1..=5, version), [1, 2, 3, 4, 5]);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use livejoin_data::{Schema, WaitingStreams};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
 use livejoin_writer::{
-    LogWriter, MutationId, MutationIds, UpstreamProgress, WritePressure, WriterReplica, prefetch_memory,
+    INCOMPLETE_RESTORE_MESSAGE, LogWriter, MutationId, MutationIds, UpstreamProgress, WritePressure, WriterReplica,
+    prefetch_memory,
 };
 use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
@@ -68,7 +69,7 @@ pub(super) struct Active {
     /// The newest commit in the log, durable or not.
     pub anchor: Option<Commit>,
     pub past_anchors: PastAnchors,
-    mutation_ids: MutationIds,
+    pub(super) mutation_ids: MutationIds,
     /// Whether the log has forked for the current reload.
     pub has_forked: bool,
     pub last_error: Option<String>,
@@ -78,8 +79,7 @@ pub(super) struct Active {
     /// The start time of the session's server.
     pub server_start_us: Option<i64>,
     origin_rows: OriginRows,
-    /// True if the log has an application that no source deployed.
-    is_foreign_log: bool,
+    log_refusal: Option<&'static str>,
     pub stream: Option<Stream>,
     is_marker_requested: bool,
     pub tick_timer: TickTimer,
@@ -155,24 +155,35 @@ pub(crate) struct Feedback {
     pub observation_time: Option<Instant>,
 }
 
+/// Returns why a source cannot continue the log at `head`. Its own first commit has `origin`, and it deploys before it
+/// records a snapshot there. A restore writes the application last.
+fn find_log_refusal(origin: Option<&Origin>, has_application: bool, head: Version) -> Option<&'static str> {
+    if has_application {
+        origin.is_none().then_some("the log holds data that is not from PostgreSQL; use an empty data directory")
+    } else {
+        (head.position > 0 && origin.is_none_or(|origin| origin.snapshot.is_some()))
+            .then_some(INCOMPLETE_RESTORE_MESSAGE)
+    }
+}
+
 impl Active {
     /// Reads the checkpoint from `replica`, which is at `head`.
     pub fn restore(replica: &WriterReplica, head: Version, deployment: Deployment, now: Instant) -> Self {
         let store = replica.get_store();
         let origin_rows = OriginRows::read(store);
         let origin = origin_rows.decode_origin();
-        let is_foreign_log = origin.is_none() && replica.get_application().is_some();
+        let log_refusal = find_log_refusal(origin.as_ref(), replica.get_application().is_some(), head);
         let mut origin = origin.unwrap_or_default();
         if let Some(application) = replica.get_application() {
             origin.next_table_id = origin.next_table_id.max(application.get_schema().next_table_id);
         }
         Self {
-            is_foreign_log,
+            log_refusal,
             origin,
             is_origin_changed: false,
             anchor: Cursor::read_row(store).and_then(|cursor| cursor.get_anchor(head)),
             past_anchors: PastAnchors::read_rows(store),
-            mutation_ids: MutationIds::new(now),
+            mutation_ids: MutationIds::new(store, now),
             has_forked: false,
             last_error: None,
             deployment,
@@ -263,8 +274,7 @@ pub(crate) struct Ingest<'a> {
 
 impl Ingest<'_> {
     pub fn check_log(&self) -> Result<()> {
-        let message = "the log holds data that is not from PostgreSQL; use an empty data directory";
-        if self.active.is_foreign_log { Err(SourceError::Setup(message.to_owned())) } else { Ok(()) }
+        self.active.log_refusal.map_or(Ok(()), |message| Err(SourceError::Setup(message.to_owned())))
     }
 
     /// Records that the session has opened both of its connections to a primary.
@@ -587,6 +597,9 @@ impl Ingest<'_> {
         let (started_at, bytes_target) = (self.environment.get_time(), self.active.staging_size.get_size());
         let has_work = self.has_routing_work() || self.active.get_stream_mut().tables.needs_commit();
         self.continue_routings(bytes_target);
+        if let Some(partition_count) = self.active.get_stream_mut().tables.get_target_partition_count() {
+            self.active.mutation_ids.copy_rows(self.replica, self.writer, partition_count, 1);
+        }
         self.active.get_stream_mut().tables.flush_stages(self.replica, self.writer, bytes_target);
         if has_work {
             self.active.staging_size.record_step(self.environment.get_time() - started_at);
@@ -678,6 +691,8 @@ impl Ingest<'_> {
             if application.reads_clock() {
                 self.replica.advance_clock(self.writer, clock_unix_time_us);
             }
+            let partition_count = application.get_schema().partition_count;
+            self.active.mutation_ids.copy_rows(self.replica, self.writer, partition_count, usize::MAX);
             self.active.get_snapshot_mut().deploy_position = checkpoint_position + 1;
             self.active.is_origin_changed = true;
             self.write_checkpoint(true);

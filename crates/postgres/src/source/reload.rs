@@ -220,6 +220,12 @@ impl Ingest<'_> {
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
         self.set_remaining_snapshot_time(Some(Duration::ZERO));
+        let partition_count = mapping.application.get_schema().partition_count;
+        if self.replica.get_application().is_some_and(|it| it.get_schema().partition_count != partition_count) {
+            self.writer.add_commit(self.writer.get_version().position + 1);
+            self.active.mutation_ids.copy_rows(self.replica, self.writer, partition_count, usize::MAX);
+            self.write_checkpoint(false);
+        }
         let upstream_forks = self.end_unproven_timeline();
         let proven_loss = self.get_deployed_schema().proven_loss;
         let Version { timeline, position: staged_position } = self.writer.get_version();

@@ -171,6 +171,10 @@ impl Tables {
         routings.filter_map(|(route, columns)| Some((route.replace_tables(find_live_id)?, columns))).collect()
     }
 
+    pub fn get_target_partition_count(&self) -> Option<u32> {
+        Some(self.mappings.target.as_ref()?.application.get_schema().partition_count)
+    }
+
     pub fn request_deploy(&mut self) {
         self.is_deploy_due = true;
     }

@@ -126,6 +126,8 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn start_deploy(&mut self, environment: &dyn Environment, application: Application) -> Version {
         let mut position = self.get_deploy_position();
+        position +=
+            u64::from(self.copy_mutation_rows(environment, application.get_schema().partition_count, usize::MAX));
         if position > 0 && application.reads_clock() && !self.node.replica.has_clock_readers() {
             self.add_tick(environment.get_unix_time_us() as i64);
             position += 1;
@@ -210,6 +212,7 @@ impl<Caller> Primary<Caller> {
     fn discard_commits(&mut self, environment: &dyn Environment, position: u64, previous_state: LogState) {
         if self.node.replica.can_restore(position) {
             self.node.replica.restore_position(position);
+            self.get_active_mut().executor.buckets.forget_copies();
         } else {
             // The replica reads the fork record like a standby, and reloads the streams that it cannot restore.
             self.node.deactivate(previous_state, "this primary is reloading rows after a rewind");

@@ -4,6 +4,7 @@
 
 mod control;
 mod failover;
+mod mutation_rows;
 mod position_gaps;
 mod requests;
 mod routings;
@@ -19,7 +20,7 @@ use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
 use livejoin_writer::{
-    LogWriter, NodeEvent, ReplicaWorkers, SYSTEM_TABLE, UpstreamProgress, WriterConfig, WriterNode, WriterReplica,
+    KeyBuckets, LogWriter, NodeEvent, ReplicaWorkers, UpstreamProgress, WriterConfig, WriterNode, WriterReplica,
 };
 use serde_json::json;
 
@@ -83,6 +84,8 @@ struct Active {
     are_routings_checked: bool,
     /// A lower bound on the cluster version of the next planned schema.
     requested_cluster_version: ProtocolVersion,
+    /// The partition count of the postponed deploy, while it waits for the rows of `livejoin.mutations`.
+    awaited_partition_count: Option<u32>,
     barrier: Option<Barrier>,
     is_advance_requested: bool,
     /// Whether the log has made no progress for `PrimaryConfig::quorum_timeout`.
@@ -208,9 +211,14 @@ impl<Caller> Primary<Caller> {
                         self.directory.log_mismatch(application);
                     }
                     self.active = Some(Active {
-                        executor: Executor::new(self.config.seed, environment.get_time()),
+                        executor: Executor::new(
+                            self.config.seed,
+                            self.node.replica.get_store(),
+                            environment.get_time(),
+                        ),
                         are_routings_checked: false,
                         requested_cluster_version: 0,
+                        awaited_partition_count: None,
                         barrier: None,
                         is_advance_requested: false,
                         is_stalled: false,
@@ -320,7 +328,7 @@ impl<Caller> Node for Primary<Caller> {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.node.get_status("active");
         status["pending_request_count"] = json!(self.queue.requests.len() + self.queue.get_held_count());
-        status["idempotency_key_count"] = json!(self.node.replica.get_store().get_row_count(SYSTEM_TABLE));
+        status["idempotency_key_count"] = json!(KeyBuckets::count_keys(self.node.replica.get_store()));
         let directory_error = self.directory.find_error(self.node.replica.get_application().map(Arc::as_ref));
         status["directory_error"] = json!(directory_error.map(ToString::to_string));
         status

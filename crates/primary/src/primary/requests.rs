@@ -40,7 +40,7 @@ impl<Caller> Primary<Caller> {
             return true;
         }
         self.update_stall(environment);
-        let has_backfill_work = self.continue_backfills();
+        let has_backfill_work = self.continue_backfills(environment);
         while budget.operation_count > 0 {
             let can_execute = self.get_active_mut().barrier.is_none() && self.node.writer.has_capacity();
             if !can_execute || !self.execute_next_step(environment, &mut budget) {
@@ -133,7 +133,7 @@ impl<Caller> Primary<Caller> {
             (budget.operation_count, budget.prefetched_count) =
                 (budget.operation_count - 1, budget.prefetched_count - 1);
             let transaction = &mut transactions[outcomes.len()];
-            let execution = executor.execute_transaction(&mut context, transaction, precondition.timeline);
+            let execution = executor.execute_transaction(&mut context, transaction, *precondition);
             *has_read |= matches!(execution, Execution::Replayed(_) | Execution::Rejected(_));
             outcomes.push(match execution {
                 Execution::Suspended => {

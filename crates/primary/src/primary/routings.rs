@@ -53,6 +53,9 @@ impl<Caller> Primary<Caller> {
         let Some(current) = self.node.replica.get_application().cloned() else {
             return Some(add_routings(target, schema));
         };
+        if self.await_mutation_rows(schema.partition_count) {
+            return None;
+        }
         let can_build = |route: &Route| {
             schema.partition_count == current.get_schema().partition_count
                 && route.list_tables().all(|table| current.get_schema().get_table(table).is_some())
@@ -94,7 +97,7 @@ impl<Caller> Primary<Caller> {
     pub(super) fn needs_routing_update(&self) -> bool {
         let (active, router) = (self.get_active(), self.node.replica.get_router());
         let has_postponed_deploy = self.queue.postponed_deploy.is_some();
-        let is_backfill_over = !router.has_unfinished_backfill();
+        let is_backfill_over = !router.has_unfinished_backfill() && active.awaited_partition_count.is_none();
         !active.are_routings_checked
             || router.is_fan_out_change_due(self.node.replica.get_store())
             || is_backfill_over && (has_postponed_deploy || router.has_finished_backfill())
@@ -120,9 +123,10 @@ impl<Caller> Primary<Caller> {
     }
 
     /// Adds one commit of backfilled rows, unless a barrier is near. Returns whether more could be added at once.
-    pub(super) fn continue_backfills(&mut self) -> bool {
+    pub(super) fn continue_backfills(&mut self, environment: &dyn Environment) -> bool {
         let (active, router) = (self.get_active(), self.node.replica.get_router());
-        if !router.has_unfinished_backfill() || active.barrier.is_some() || self.has_internal_control_work() {
+        let has_work = router.has_unfinished_backfill() || active.awaited_partition_count.is_some();
+        if !has_work || active.barrier.is_some() || self.has_internal_control_work() {
             return false;
         }
         let next_request = self.queue.requests.front().map(|queued| &queued.request);
@@ -130,7 +134,10 @@ impl<Caller> Primary<Caller> {
         if is_barrier_next || self.node.writer.get_buffered_bytes() >= BACKFILL_BUFFER_BYTES_MAX {
             return false;
         }
-        if !self.node.replica.build_child_indexes() {
+        if let Some(partition_count) = self.get_active().awaited_partition_count {
+            self.copy_mutation_rows(environment, partition_count, 1);
+            self.await_mutation_rows(partition_count);
+        } else if !self.node.replica.build_child_indexes() {
             self.node.writer.add_commit(self.node.writer.get_version().position + 1);
             self.node.replica.continue_routings(&mut self.node.writer, BACKFILL_COMMIT_BYTES_TARGET);
         }

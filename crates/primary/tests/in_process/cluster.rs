@@ -55,6 +55,10 @@ pub fn create_commit(transaction: &Value, precondition: Precondition) -> Request
     Request::Commit { transactions, precondition }
 }
 
+pub fn get_error_code(error: livejoin_primary::ApiError) -> &'static str {
+    error.get_code().to_owned().leak()
+}
+
 pub fn get_outcome(response: Response) -> Outcome {
     match response? {
         Reply::Transactions(mut outcomes) => outcomes.swap_remove(0),
@@ -309,7 +313,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn rewind_log(&mut self, timeline: u32, position: u64) -> Result<Version, &'static str> {
-        self.execute_request(Request::Rewind { timeline, position }).map_err(|error| error.get_code())
+        self.execute_request(Request::Rewind { timeline, position }).map_err(get_error_code)
     }
 
     /// Returns the rows of a table, ordered by their JSON text. Asserts that the standby, which has only the log, has

@@ -9,7 +9,9 @@ use livejoin_protocol::reader::ReaderResponse;
 use rand::Rng;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_delete, create_insert, create_update, get_outcome};
+use crate::cluster::{
+    Cluster, SERVER_COUNT, create_commit, create_delete, create_insert, create_update, get_error_code, get_outcome,
+};
 
 #[test]
 fn discard_commits_and_their_idempotency_keys() {
@@ -49,7 +51,7 @@ fn refuse_a_transaction_that_requires_an_earlier_timeline() {
     cluster.rewind_log(1, 0).unwrap();
     let mut commit_on = |timeline| {
         let precondition = Precondition { timeline: Some(timeline), generation: None };
-        cluster.execute_request(create_commit(&json!({"operations": []}), precondition)).map_err(|it| it.get_code())
+        cluster.execute_request(create_commit(&json!({"operations": []}), precondition)).map_err(get_error_code)
     };
     assert_eq!(commit_on(1), Err("timeline_not_current"));
     assert_eq!(commit_on(2), Ok(Version::new(2, 1)));

@@ -2,10 +2,12 @@ use std::time::Duration;
 
 use livejoin_primary::{Format, Precondition, Request, Transaction};
 use livejoin_progress::Version;
-use livejoin_writer::SYSTEM_TABLE;
-use serde_json::json;
+use livejoin_writer::KeyBuckets;
+use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, create_commit, create_delete, create_insert, create_update, get_outcome};
+use crate::cluster::{
+    Cluster, create_commit, create_delete, create_insert, create_update, get_error_code, get_outcome,
+};
 
 #[test]
 fn give_each_transaction_a_position_starting_at_one() {
@@ -88,7 +90,7 @@ fn refuse_a_repeated_key_in_a_large_transaction() {
     let json = json!({"table": "issues", "columns": ["team_id", "id"], "rows": rows}).to_string();
     let transactions = vec![Transaction::from_json(Format::Load, json.into())];
     let outcome = cluster.execute_request(Request::Commit { transactions, precondition: Precondition::default() });
-    assert_eq!(outcome.map_err(|error| error.get_code()), Err("duplicate_key"));
+    assert_eq!(outcome.map_err(get_error_code), Err("duplicate_key"));
 }
 
 #[test]
@@ -164,8 +166,47 @@ fn replay_an_idempotency_key_across_restarts_until_it_expires() {
     assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap_err().get_code(), "duplicate_key");
     cluster.run_for(Duration::from_millis(100));
     for primary in &cluster.primaries {
-        assert_eq!(primary.get_replica().get_store().get_row_count(SYSTEM_TABLE), 1);
+        assert_eq!(KeyBuckets::count_keys(primary.get_replica().get_store()), 1);
     }
+}
+
+#[test]
+fn expire_idempotency_keys_although_primaries_restart_within_their_retention() {
+    let mut cluster = Cluster::start(6);
+    let version = cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap();
+    for index in 0..3 {
+        assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first"), Ok(version));
+        cluster.run_for(Duration::from_secs(140));
+        cluster.commit_with_key(&[], &format!("later-{index}")).unwrap();
+        cluster.restart_primaries();
+    }
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap_err().get_code(), "duplicate_key");
+}
+
+#[test]
+fn replay_the_rejection_of_a_pipelined_transaction_that_a_commit_has_followed() {
+    let mut cluster = Cluster::start(6);
+    let send_transaction = |cluster: &mut Cluster, operation: Value, key: &str| {
+        let primary_index = cluster.wait_for_active();
+        let generation = cluster.primaries[primary_index].get_generation().ok();
+        let transaction = json!({"operations": [operation], "idempotency_key": key});
+        let outcome = cluster.execute_request(create_commit(&transaction, Precondition { timeline: None, generation }));
+        outcome.map_err(|error| (error.get_status(), error.get_code().to_owned(), error.to_string()))
+    };
+    let send_pipeline = |cluster: &mut Cluster| {
+        [(create_delete(1), "delete"), (create_insert(1, 1), "insert")]
+            .map(|(it, key)| send_transaction(cluster, it, key))
+    };
+    let outcomes = send_pipeline(&mut cluster);
+    assert!(outcomes[0].is_err() && outcomes[1].is_ok(), "{outcomes:?}");
+    cluster.restart_primaries();
+    assert_eq!(send_pipeline(&mut cluster), outcomes);
+    assert_eq!(cluster.read_rows("issues").as_array().unwrap().len(), 1);
+
+    // The key of a rejected transaction remains free for other operations.
+    let outcome = send_transaction(&mut cluster, create_insert(2, 1), "delete");
+    cluster.restart_primaries();
+    assert!(outcome.is_ok() && send_transaction(&mut cluster, create_insert(2, 1), "delete") == outcome);
 }
 
 #[test]
@@ -174,7 +215,7 @@ fn refuse_a_reused_key_and_members_that_would_be_ignored() {
     let mut commit_json = |json: &'static str| {
         let transactions = vec![Transaction::from_json(Format::Operations, json.into())];
         let request = Request::Commit { transactions, precondition: Precondition::default() };
-        cluster.execute_request(request).map_err(|error| error.get_code())
+        cluster.execute_request(request).map_err(get_error_code)
     };
     #[rustfmt::skip]
     let cases = [
