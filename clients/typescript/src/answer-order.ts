@@ -7,13 +7,9 @@
 
 import { type LogVersion, compareVersions } from "./protocol.js";
 import type { SeenVersion } from "./seen-version.js";
-import type { Staleness } from "./types.js";
 
 /** The longest wait for a call's first repetition, which may hang. It doubles with each further one. */
 const REPETITION_WAIT_INITIAL_MS = 2_000;
-/** The gateway has not measured an answer's wait in the client, so a wait of this length makes it stale. */
-const STALENESS_THRESHOLD_MS = 2_000;
-const DELAYED_ANSWER: Staleness = { cause: "query", message: "the answer has waited for an overlapping request" };
 
 export class AnswerOrder {
   readonly #seenVersion: SeenVersion;
@@ -27,9 +23,7 @@ export class AnswerOrder {
   }
 
   /** `requestAnswer` must request a version at or above `SeenVersion.highest`, which each resolved answer raises. */
-  async fetchOrderedAnswer<Answer extends LogVersion & { stale?: Staleness }>(
-    requestAnswer: () => Promise<Answer>,
-  ): Promise<Answer> {
+  async fetchOrderedAnswer<Answer extends LogVersion>(requestAnswer: () => Promise<Answer>): Promise<Answer> {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const endRepetition = () => {
       if (timer !== undefined) this.#awaitedRepetitions.delete(timer);
@@ -45,9 +39,8 @@ export class AnswerOrder {
       if (this.#lastResolved === resolvedBeforeRequest || !this.#isBelowResolved(answer)) {
         // It runs after the `await` has started, so that all callers continue in the order of the `resolve` calls.
         void Promise.resolve().then(endRepetition);
-        const arrivedAtMs = Date.now();
         await new Promise<void>((resolve) => this.#waitingAnswers.push({ answer, resolve }));
-        return Date.now() - arrivedAtMs < STALENESS_THRESHOLD_MS ? answer : { stale: DELAYED_ANSWER, ...answer };
+        return answer;
       }
       endRepetition();
       timer = setTimeout(endRepetition, waitMs);

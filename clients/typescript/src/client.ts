@@ -1,15 +1,17 @@
 import { AnswerOrder } from "./answer-order.js";
+import { type ClaimsHash, hashClaims } from "./claims.js";
 import { Connection, type WebSocketConstructor } from "./connection.js";
 import { LiveError, wrapError } from "./error.js";
 import { RawJson, parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
-import { MUTATION_QUERY, type MutateOptions, PendingMutations } from "./mutations.js";
+import { type MutateOptions, PendingMutations } from "./mutations.js";
 import { type PreloadedResult, filterPreloadedResult } from "./preloaded-result.js";
-import { type Column, type ServerMessage, compareVersions, serializeParams } from "./protocol.js";
+import { type Column, type LogVersion, MUTATION_QUERY, type ServerMessage, serializeParams } from "./protocol.js";
 import { RequestQueue } from "./request-queue.js";
 import { ResumeBuffer } from "./resume-buffer.js";
 import { buildRowFactory } from "./rows.js";
 import { ResultStore } from "./store.js";
+import { StoredResults } from "./stored-results.js";
 import { TokenCache, type TokenSource } from "./tokens.js";
 import type {
   ConnectionState,
@@ -30,6 +32,8 @@ const RESUME_PENDING: Staleness = {
   cause: "disconnected",
   message: "the results have not resumed since the reconnect",
 };
+const DELAYED_ANSWER: Staleness = { cause: "query", message: "the answer has waited for an overlapping request" };
+const STALENESS_THRESHOLD_MS = 2_000;
 /** The longest delay of a one-shot answer for a first result. A connection that needs longer is stale. */
 const ANSWER_DELAY_MAX_MS = 2_000;
 /** Rows that have not resumed this long after a move become stale, before they are 2 s old. */
@@ -66,7 +70,15 @@ interface QueryAnswer {
   rows: Json[][];
   /** A gateway of an earlier release omits it. */
   handle?: string;
+  /** How far `version` was behind the database when the gateway answered. A gateway of an earlier release omits it. */
+  age_ms?: number;
   stale?: Staleness;
+}
+
+interface ReceivedAnswer extends QueryAnswer {
+  claimsHash: ClaimsHash;
+  /** From `Date.now()`. */
+  arrivedAtMs: number;
 }
 
 type QueryResponse = QueryAnswer | { error: { code: string; message: string } };
@@ -93,6 +105,8 @@ export class LiveClient {
   /** Set from a move until its rows have resumed or are stale. */
   #moveTimer: ReturnType<typeof setTimeout> | undefined;
   #areRequestsScheduled = false;
+  /** The claims of the last revocation. It is a new object after each one. */
+  #revocation: { readonly claimsHash: ClaimsHash } | undefined;
 
   constructor({
     url,
@@ -108,15 +122,15 @@ export class LiveClient {
       throw new RangeError(`heartbeatIntervalMs must be an integer from 1000 to 30000, got ${heartbeatIntervalMs}`);
     if (!(cachedRowCountMax >= 0))
       throw new RangeError(`cachedRowCountMax must be at least 0, got ${cachedRowCountMax}`);
-    this.#store = new ResultStore(() => this.#scheduleRequests(), cachedRowCountMax);
+    this.#tokens = new TokenCache(token, (claimsHash, isRevocation) => this.#handleToken(claimsHash, isRevocation));
+    this.#store = new ResultStore(() => this.#scheduleRequests(), new StoredResults(this.#tokens, cachedRowCountMax));
     this.#answerOrder = new AnswerOrder(this.#store.seenVersion);
     this.#mutations = new PendingMutations(this.#store, {
       finishChange: () => this.#finishChange(),
-      startRoundTrip: () => this.#connection?.isOpen && this.#connection.sendMessage({ type: "describe" }),
+      startRoundTrip: () => this.#sendDescribe(),
     });
     this.#suspension = suspension;
     this.#heartbeatIntervalMs = heartbeatIntervalMs;
-    this.#tokens = new TokenCache(token);
     this.#socketClass = WebSocket;
   }
 
@@ -147,9 +161,17 @@ export class LiveClient {
   getResult<Params extends object, Row = UntypedRow>(
     query: Query<Params, Row>,
     params: NoInfer<Params>,
+    { preloaded }: { readonly preloaded?: PreloadedResult<NoInfer<Row>> } = {},
   ): QueryResult<Row> {
-    const result = this.#store.getResult(query, serializeParams(params));
+    const paramsJson = serializeParams(params);
+    const initialResult = filterPreloadedResult(preloaded as PreloadedResult | undefined, query, paramsJson);
+    const result = this.#store.getResult(query, paramsJson, initialResult);
     return (this.#state.status === "closed" && !result.error ? CLOSED_RESULT : result) as QueryResult<Row>;
+  }
+
+  /** @internal Returns the version of the rows that a subscribed query shows. */
+  getResultVersion(query: string, params: object): Version | undefined {
+    return this.#store.getResultVersion(query, serializeParams(params));
   }
 
   /** Runs a query once, over HTTP. A failed request is not retried. Overlapping calls resolve in version order. */
@@ -170,10 +192,19 @@ export class LiveClient {
     options: FetchOptions = {},
   ): Promise<PreloadedResult<Row>> {
     const paramsJson = serializeParams(params);
-    const { version, handle = "", columns, rows } = await this.#fetchAnswer(query, paramsJson, options);
+    const { version, handle = "", claimsHash, columns, rows } = await this.#fetchAnswer(query, paramsJson, options);
     // The compact protocol names rows by index, so any keys do.
     const keys = rows.map((_, index) => `preloaded:${index}`);
-    return { query, paramsJson, version, handle, columns, keys, rows: rows.map(buildRowFactory(columns)) as Row[] };
+    return {
+      query,
+      paramsJson,
+      version,
+      handle,
+      claimsHash,
+      columns,
+      keys,
+      rows: rows.map(buildRowFactory(columns)) as Row[],
+    };
   }
 
   /**
@@ -187,7 +218,7 @@ export class LiveClient {
     this.#connect();
     this.#scheduleRequests();
     await this.#waiters.addWaiter(version, signal);
-    this.#store.cache.deleteValues(({ hold }) => compareVersions(hold.version, version) < 0);
+    this.#store.storedResults.recordWrite(version);
   }
 
   /**
@@ -197,14 +228,19 @@ export class LiveClient {
    */
   async mutate<Value>(options: MutateOptions<Value>): Promise<Value> {
     this.#connect();
-    return this.#mutations.runMutation(options);
+    return this.#mutations.runMutation(options, this.#tokens.claimsHash);
   }
 
-  /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
+  /**
+   * Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. Once it has
+   * resolved, nothing has the rows of other claims.
+   */
   async refreshToken(): Promise<void> {
-    this.#store.cache.deleteValues();
+    this.#store.storedResults.clearCache();
+    this.#mutations.handleRefreshRequest();
     this.#tokens.requestRefresh();
-    await (this.#connection?.refreshToken() ?? this.#tokens.getToken());
+    await this.#tokens.getToken();
+    while (this.#store.hasRevokedRows) await this.#waitUntil(() => !this.#store.hasRevokedRows, MOVE_RESUME_TIMEOUT_MS);
   }
 
   /** Returns the version of all results that have rows, except suspended ones. */
@@ -235,15 +271,27 @@ export class LiveClient {
     this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
   }
 
-  #fetchAnswer(query: string, paramsJson: string, { minimumVersion, signal }: FetchOptions) {
+  async #fetchAnswer(
+    query: string,
+    paramsJson: string,
+    { minimumVersion, signal }: FetchOptions,
+  ): Promise<ReceivedAnswer> {
     const request = { query, params: new RawJson(paramsJson), minimum_version: minimumVersion };
-    return runAbortable(() => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal)), signal);
+    const fetchAnswer = () => this.#answerOrder.fetchOrderedAnswer(() => this.#requestAnswer(request, signal));
+    for (;;) {
+      const previousRevocation = this.#revocation;
+      const answer = await runAbortable(fetchAnswer, signal);
+      if (this.#revocation !== previousRevocation && this.#revocation?.claimsHash !== answer.claimsHash) continue;
+      const ageMs = (answer.age_ms ?? 0) + Date.now() - answer.arrivedAtMs;
+      return ageMs < STALENESS_THRESHOLD_MS ? answer : { stale: DELAYED_ANSWER, ...answer };
+    }
   }
 
-  async #requestAnswer(request: object, signal: AbortSignal | undefined): Promise<QueryAnswer> {
+  async #requestAnswer(request: object, signal: AbortSignal | undefined): Promise<ReceivedAnswer> {
     if (this.#state.status === "closed") throw createClosedError();
     const body = stringifyJson({ ...request, previous: this.#store.seenVersion.highest });
-    const headers = { authorization: `Bearer ${await runAbortable(() => this.#tokens.getUsableToken(), signal)}` };
+    const token = await runAbortable(() => this.#tokens.getUsableToken(), signal);
+    const headers = { authorization: `Bearer ${token}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
     const answer = await fetch(url, { method: "POST", headers, body, signal })
       .then(readQueryResponse)
@@ -255,21 +303,24 @@ export class LiveClient {
       if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
       throw new LiveError(answer.error.code, answer.error.message);
     }
-    if (this.#store.hasPostponedResult) await runAbortable(() => this.#waitForPostponedResults(), signal);
-    return answer;
+    const arrivedAtMs = Date.now();
+    // Each answer raises the version that a first result waits for, so without this wait polling could postpone it forever.
+    if (this.#store.hasPostponedResult)
+      await runAbortable(() => this.#waitUntil(() => !this.#store.hasPostponedResult, ANSWER_DELAY_MAX_MS), signal);
+    return { ...answer, claimsHash: hashClaims(token), arrivedAtMs };
   }
 
-  /** Each answer raises the version that a first result waits for, so without this wait polling could postpone it forever. */
-  #waitForPostponedResults(): Promise<void> {
+  /** Resolves after the first change after which `predicate` holds, or after `timeoutMs`. */
+  #waitUntil(predicate: () => boolean, timeoutMs: number): Promise<void> {
     return new Promise((resolve) => {
       const finishWait = () => {
         clearTimeout(timer);
         removeListener();
         resolve();
       };
-      const timer = setTimeout(finishWait, ANSWER_DELAY_MAX_MS);
+      const timer = setTimeout(finishWait, timeoutMs);
       const removeListener = this.#listeners.add(() => {
-        if (!this.#store.hasPostponedResult) finishWait();
+        if (predicate()) finishWait();
       });
     });
   }
@@ -288,11 +339,11 @@ export class LiveClient {
       heartbeatIntervalMs: this.#heartbeatIntervalMs,
     };
     this.#connection = new Connection(options, {
-      handleOpen: () => {
+      handleOpen: (claimsHash) => {
         this.#state = { status: "connected" };
-        this.#store.handleConnect();
+        this.#store.handleConnect(claimsHash);
         this.#requestQueue.handleConnect();
-        this.#connection?.sendMessage({ type: "describe", previous: this.#store.seenVersion.highest });
+        this.#sendDescribe(this.#store.seenVersion.highest);
         this.#finishChange();
       },
       handleMove: () => this.#handleMove(),
@@ -305,6 +356,21 @@ export class LiveClient {
     });
     this.#state = { status: "connecting" };
     this.#listeners.notify(undefined);
+  }
+
+  #sendDescribe(previous?: LogVersion): void {
+    if (!this.#connection?.isOpen) return;
+    this.#connection.sendMessage({ type: "describe", previous });
+    this.#mutations.handleRoundTripStart();
+  }
+
+  #handleToken(claimsHash: ClaimsHash, isRevocation: boolean): void {
+    this.#connection?.sendLatestToken();
+    this.#mutations.handleClaims(claimsHash, isRevocation);
+    if (!isRevocation || this.#state.status === "closed") return;
+    this.#revocation = { claimsHash };
+    if (this.#store.revokeRows(claimsHash, this.#connection?.isOpen === true)) this.#startMoveTimer();
+    this.#finishChange();
   }
 
   #handleMessage(message: ServerMessage): void {
@@ -326,6 +392,8 @@ export class LiveClient {
       this.#store.seenVersion.connectionLogTag = message.log_tag;
       this.#requestQueue.confirmLimits(message);
       this.#mutations.handleRoundTrip();
+    } else if (message.type === "refreshed") {
+      this.#store.connectionClaimsHash = message.claimsHash;
     } else if (message.type === "stale") {
       this.#reportedStaleness = { cause: message.cause, message: message.message };
     } else if (message.type === "current") {
@@ -340,8 +408,7 @@ export class LiveClient {
       this.#store.handleRewound(message.version);
       this.#waiters.handleRefusal(message.version, message.type);
     } else if (message.type === "error" && message.id !== undefined) {
-      const error = new LiveError(message.code, message.message);
-      this.#store.applyError(message.id, error, this.#requestQueue.areLimitsConfirmed);
+      this.#store.applyError(message.id, new LiveError(message.code, message.message));
     }
   }
 
@@ -349,6 +416,7 @@ export class LiveClient {
     this.#reportedStaleness = undefined;
     this.#isGatewaySilent = false;
     this.#requestQueue.handleDisconnect();
+    this.#mutations.handleDisconnect();
     this.#resumeBuffer = new ResumeBuffer();
   }
 
@@ -356,6 +424,10 @@ export class LiveClient {
     this.#resetConnectionState();
     this.#store.handleMove();
     this.#waiters.forgetRequests();
+    this.#startMoveTimer();
+  }
+
+  #startMoveTimer(): void {
     this.#moveTimer ??= setTimeout(() => {
       this.#store.expireMove();
       this.#finishChange();
@@ -373,7 +445,7 @@ export class LiveClient {
     this.#state = state;
     this.#resetConnectionState();
     this.#store.handleDisconnect(error, isRefusal);
-    if (isRefusal) this.#store.cache.deleteValues();
+    if (isRefusal) this.#store.storedResults.clearCache();
     if (isRefusal) this.#waiters.rejectWaiters(error);
     else this.#waiters.forgetRequests();
     this.#finishChange();
@@ -405,6 +477,7 @@ export class LiveClient {
       this.#areRequestsScheduled = false;
       // The subscription that a resume was waiting for may have been removed.
       this.#connection?.runHandler(() => this.#applyBufferedMessages());
+      this.#mutations.advanceMutations();
       this.#sendRequests();
       this.#store.notifyListeners();
       if (this.#state.staleness === RESUME_PENDING && !this.#store.hasUnresumedRows) this.#finishChange();

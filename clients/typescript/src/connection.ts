@@ -4,6 +4,7 @@
  * When its gateway asks for a move, the socket keeps delivering until another one is open, and stays open until `finishMove`.
  */
 
+import { type ClaimsHash, hashClaims } from "./claims.js";
 import { CompactDecoder } from "./compact.js";
 import { LiveError, wrapError } from "./error.js";
 import { GatewayOrder, type Target, formatSocketUrl } from "./gateway-order.js";
@@ -43,12 +44,13 @@ export interface ConnectionOptions {
 }
 
 export interface ConnectionHandlers {
-  handleOpen(): void;
+  /** `claimsHash` is that of the token in `hello`. */
+  handleOpen(claimsHash: ClaimsHash): void;
   /** Precedes `handleOpen` if the new socket replaces a working one. */
   handleMove(): void;
   /** An exception ends the connection with `protocol_violation`. */
   handleMessage(message: ServerMessage): void;
-  /** Called with `true` if a heartbeat is overdue when the tab wakes, and with `false` after the next message. */
+  /** Called with `true` if a heartbeat is overdue when the tab wakes, or if the script has paused, and with `false` once the gateway answers. */
   handleSilence(isSilent: boolean): void;
   /** `isRefusal` is true if the same attempt would fail again, as with a new token that is invalid. */
   handleClose(error: LiveError, isRefusal: boolean): void;
@@ -62,12 +64,16 @@ interface Attempt {
   liveness?: Liveness;
   /** Set once the socket is open. */
   token?: string;
-  /** The token of a refresh before the socket was open. */
-  refreshedToken?: string;
+  /** The token of each `refresh` that the gateway has not answered. */
+  readonly unconfirmedTokens: string[];
   hasCachedToken: boolean;
   /** Whether the gateway may still apply the predecessor of `token`. */
   isRefreshPending?: boolean;
   isSilent?: boolean;
+  /** Set from a pause of a hidden tab's script until the tab is shown. */
+  wasPaused?: boolean;
+  /** How many `refreshed` messages precede the end of the silence after a pause. */
+  awaitedRefreshCount: number;
   isMoveRequested?: boolean;
   firstMessageTime?: number;
   nextRefreshTime: number;
@@ -94,6 +100,8 @@ export class Connection {
   #failureCount = 0;
   #lastCheckTime = Date.now();
   #wasCheckLate = false;
+  /** Of the last check or message. */
+  #lastRunTime = Date.now();
 
   constructor(options: ConnectionOptions, handlers: ConnectionHandlers) {
     this.#options = options;
@@ -120,15 +128,13 @@ export class Connection {
     this.#attempt?.socket?.send(stringifyJson(message));
   }
 
-  /** Sends the cache's token if it differs from the one in force. */
-  async refreshToken(): Promise<void> {
-    const token = await this.#tokens.getToken();
-    const attempt = this.#attempt;
-    if (attempt) attempt.refreshedToken = token;
-    if (attempt?.token === undefined || attempt.token === token) return;
+  /** Sends the newest token if it differs from the one in force. A socket that is not open yet reads it for its `hello`. */
+  sendLatestToken(): void {
+    const [attempt, token] = [this.#attempt, this.#tokens.latestToken];
+    if (attempt?.token === undefined || token === undefined || attempt.token === token) return;
     attempt.token = token;
     attempt.isRefreshPending = true;
-    this.sendMessage({ type: "refresh", token });
+    this.#sendRefresh(attempt, token);
     this.#updateHeartbeats(attempt);
   }
 
@@ -162,7 +168,13 @@ export class Connection {
   #startAttempt(): void {
     clearTimeout(this.#reconnectTimer);
     const hasCachedToken = this.#tokens.getCachedToken() !== undefined;
-    const attempt = { target: this.#order.takeTarget(), hasCachedToken, nextRefreshTime: 0 };
+    const attempt = {
+      target: this.#order.takeTarget(),
+      hasCachedToken,
+      nextRefreshTime: 0,
+      unconfirmedTokens: [],
+      awaitedRefreshCount: 0,
+    };
     if (this.#attempt) this.#successor = attempt;
     else this.#attempt = attempt;
     this.#openSocket(attempt).catch((cause: unknown) => {
@@ -189,7 +201,7 @@ export class Connection {
     socket.addEventListener("open", () => {
       if (attempt === this.#successor) this.#promoteSuccessor();
       if (attempt !== this.#attempt) return;
-      const token = attempt.refreshedToken ?? initialToken;
+      const token = this.#tokens.latestToken ?? initialToken;
       attempt.token = token;
       liveness.handleResponse();
       this.sendMessage({
@@ -202,7 +214,7 @@ export class Connection {
         move_count: this.#moveCount,
       });
       this.#updateHeartbeats(attempt);
-      this.#handlers.handleOpen();
+      this.#handlers.handleOpen(hashClaims(token));
     });
     const decoder = new CompactDecoder();
     socket.addEventListener("message", ({ data }) => {
@@ -216,6 +228,7 @@ export class Connection {
   }
 
   #receiveMessage(attempt: Attempt, payload: string | Uint8Array, decoder: CompactDecoder): void {
+    this.#detectPause();
     if (attempt !== this.#attempt) return;
     this.runHandler(() => {
       const isJson = typeof payload === "string";
@@ -227,10 +240,15 @@ export class Connection {
       }
       attempt.firstMessageTime ??= Date.now();
       attempt.liveness?.handleResponse(payload, message.type === "heartbeat" ? message.next_bytes : undefined);
-      if (message.type === "refreshed") attempt.isRefreshPending = false;
+      if (message.type === "refreshed") {
+        const token = attempt.unconfirmedTokens.shift();
+        message.claimsHash = token && hashClaims(token);
+        attempt.isRefreshPending = false;
+        attempt.awaitedRefreshCount = Math.max(attempt.awaitedRefreshCount - 1, 0);
+      }
       if (message.type === "route") this.#handleRoute(attempt, message);
       else if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
-      this.#reportSilence(attempt, false);
+      if (attempt.awaitedRefreshCount === 0) this.#reportSilence(attempt, false);
       this.#refreshDueToken(attempt);
     });
   }
@@ -313,7 +331,28 @@ export class Connection {
     if (attempt !== this.#attempt || attempt.token === this.#tokens.getCachedToken()) return;
     if (Date.now() < attempt.nextRefreshTime) return;
     // If the token function keeps failing, the token expires, and the next attempt reports the failure.
-    this.refreshToken().catch(() => (attempt.nextRefreshTime = Date.now() + TOKEN_RETRY_INTERVAL_MS));
+    this.#tokens.getToken().catch(() => (attempt.nextRefreshTime = Date.now() + TOKEN_RETRY_INTERVAL_MS));
+  }
+
+  /** A message that was queued while a hidden tab's script did not run has an unknown age. So only a new probe ends that silence. */
+  #detectPause(isWaking = false): void {
+    const [attempt, now] = [this.#attempt, Date.now()];
+    const isPause = now - this.#lastRunTime > this.#options.heartbeatIntervalMs + CHECK_INTERVAL_MS;
+    this.#lastRunTime = now;
+    if (attempt?.token === undefined) return;
+    const isHidden = this.#getHeartbeatIntervalMs() === 0;
+    attempt.wasPaused ||= isPause && (isHidden || isWaking);
+    if (!attempt.wasPaused || isHidden) return;
+    attempt.wasPaused = false;
+    attempt.liveness?.startProbe(true);
+    this.#sendRefresh(attempt, attempt.token);
+    attempt.awaitedRefreshCount = attempt.unconfirmedTokens.length;
+    this.#reportSilence(attempt, true);
+  }
+
+  #sendRefresh(attempt: Attempt, token: string): void {
+    attempt.unconfirmedTokens.push(token);
+    this.sendMessage({ type: "refresh", token });
   }
 
   #reportSilence(attempt: Attempt, isSilent: boolean): void {
@@ -337,6 +376,7 @@ export class Connection {
   }
 
   #checkAttempt(isProbeForced = false): void {
+    this.#detectPause(isProbeForced);
     const [attempt, now] = [this.#attempt, Date.now()];
     // After the thread was blocked, a response may be queued behind this timer. So one late check gives up nothing.
     const isLate = now - this.#lastCheckTime > 2 * CHECK_INTERVAL_MS;
@@ -353,7 +393,7 @@ export class Connection {
     if (attempt?.token === undefined) return;
     this.#refreshDueToken(attempt);
     // Browsers hide WebSocket pongs, so a `refresh` serves as the probe.
-    if (attempt.liveness?.startProbe(isProbeForced)) this.sendMessage({ type: "refresh", token: attempt.token });
+    if (attempt.liveness?.startProbe(isProbeForced)) this.#sendRefresh(attempt, attempt.token);
   }
 
   /** Adapts the heartbeats. If the network is back or the tab is shown, skips the backoff or probes the open socket. */

@@ -1,7 +1,7 @@
 /** Lets the rows of a list keep their keys and objects when a subscription with a higher limit replaces theirs. */
 
 import type { KeyedRows } from "./row-editor.js";
-import { groupIndexesByValue } from "./rows.js";
+import { formatRow, groupIndexesByValue } from "./rows.js";
 
 /** By a key of the new subscription: the key to show, and the object to show for as long as the row is `sourceRow`. */
 export type InheritedRows<Row> = ReadonlyMap<string, { key: string; row: Row; sourceRow: Row }>;
@@ -11,7 +11,7 @@ export function matchRows<Row>(shown: KeyedRows<Row>, next: KeyedRows<Row>): Inh
   const indexGroups = groupIndexesByValue(shown.rows, () => true);
   return new Map(
     next.rows.flatMap((sourceRow, nextIndex) => {
-      const index = indexGroups.get(JSON.stringify(sourceRow))?.pop();
+      const index = indexGroups.get(formatRow(sourceRow))?.pop();
       if (index === undefined) return [];
       const inheritedRow = { key: shown.keys[index] as string, row: shown.rows[index] as Row, sourceRow };
       return [[next.keys[nextIndex] as string, inheritedRow] as const];

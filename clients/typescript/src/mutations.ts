@@ -6,23 +6,27 @@
  * mutation's edits exactly if its version is known to be below the commit's.
  */
 
+import type { ClaimsHash } from "./claims.js";
 import { LiveError } from "./error.js";
 import type { Edit } from "./optimistic-rows.js";
-import { compareVersions, serializeParams } from "./protocol.js";
+import { MUTATION_QUERY, compareVersions, findHighestVersion, serializeParams } from "./protocol.js";
 import type { EditQuery } from "./row-editor.js";
 import type { ResultStore } from "./store.js";
 import type { Unsubscribe, Version } from "./types.js";
 
-export const MUTATION_QUERY = "livejoin.mutations";
-
 /** A `live` result has every commit that is 2 s old. So a round trip that starts this long after a commit ends with its row. */
 const CONFIRMATION_TIMEOUT_MS = 3_000;
+
+/** It doubles after each round trip that exceeds it, since the network itself may be that slow. */
+const ROUND_TRIP_MAX_INITIAL_MS = 1_000;
 
 /** How long the log keeps a row at least. After that, its absence proves nothing. */
 const ID_RETENTION_MS = 300_000;
 
 /** The subscription outlives the last mutation by this long, so that a series of edits needs only one. */
 const SUBSCRIPTION_RETENTION_MS = 60_000;
+
+const UNKNOWN_CLAIMS_HASH = "";
 
 export interface MutateOptions<Value> {
   /** Declares how the write will change the results. It is called once, before `send`. */
@@ -33,7 +37,10 @@ export interface MutateOptions<Value> {
 
 interface Mutation {
   readonly sequence: number;
-  readonly edits: readonly Edit[];
+  edits: readonly Edit[];
+  /** The claims at its start, or of the token that was being requested. */
+  claimsHash: ClaimsHash | undefined;
+  readonly expiryTimer: ReturnType<typeof setTimeout>;
   readonly startedAt: number;
   readonly resolve: () => void;
   readonly reject: (error: unknown) => void;
@@ -43,12 +50,14 @@ interface Mutation {
   isSent?: boolean;
   confirmationTimer?: ReturnType<typeof setTimeout>;
   isAwaitingRoundTrip?: boolean;
+  /** A longer round trip may have waited behind a download, during which a gateway sends neither updates nor `stale`. */
+  roundTripMaxMs: number;
 }
 
 interface MutationCallbacks {
   /** Must call `advanceMutations`, and notify the listeners. */
   readonly finishChange: () => void;
-  /** `handleRoundTrip` must follow it, at the latest after the next connection opens. */
+  /** `handleRoundTripStart` must follow it, at the latest after the next connection opens. */
   readonly startRoundTrip: () => void;
 }
 
@@ -56,6 +65,8 @@ export class PendingMutations {
   readonly #store: ResultStore;
   readonly #callbacks: MutationCallbacks;
   readonly #mutations = new Set<Mutation>();
+  /** The unanswered ones of the current connection, each with the mutations that awaited one at its start. */
+  readonly #roundTrips: { startedAt: number; mutations: Mutation[] }[] = [];
   #clientId: string | undefined;
   #nextSequence = 1;
   #unsubscribe: Unsubscribe | undefined;
@@ -66,27 +77,34 @@ export class PendingMutations {
   constructor(store: ResultStore, callbacks: MutationCallbacks) {
     this.#store = store;
     this.#callbacks = callbacks;
-    store.listEdits = (query, version) => this.#listEdits(query, version);
+    store.listEdits = (query, version, isShown) => this.#listEdits(query, version, isShown);
+    store.hasEdits = (query) => [...this.#mutations].some(({ edits }) => edits.some((edit) => edit.query === query));
   }
 
-  runMutation<Value>({ optimistic, send }: MutateOptions<Value>): Promise<Value> {
+  runMutation<Value>({ optimistic, send }: MutateOptions<Value>, claimsHash: ClaimsHash | undefined): Promise<Value> {
     const sequence = this.#nextSequence++;
     const id = `${(this.#clientId ??= createUuid())}:${sequence}`;
     const edits: Edit[] = [];
     optimistic?.((query, editRows) => {
       edits.push({ id: `optimistic:${sequence}:${edits.length}`, query, editRows: editRows as Edit["editRows"] });
     });
-    this.#store.cache.deleteValues(({ query }) => edits.some((edit) => edit.query === query));
     clearTimeout(this.#unsubscribeTimer);
     this.#unsubscribe ??= this.#store.addListener(MUTATION_QUERY, this.#formatParams(), () => undefined);
     return new Promise((resolve, reject) => {
       const response = Promise.resolve().then(() => send(id));
-      const absentVersion = this.#store.version;
+      const absentVersion = this.#store.findKnownVersion();
+      const handleExpiry = () => {
+        if (!mutation.commitVersion) this.#rejectAsUnknown(mutation, "its id may have expired");
+        this.#callbacks.finishChange();
+      };
       const startedAt = Date.now();
       const mutation: Mutation = {
         sequence,
         edits,
+        claimsHash,
+        expiryTimer: setTimeout(handleExpiry, ID_RETENTION_MS),
         startedAt,
+        roundTripMaxMs: ROUND_TRIP_MAX_INITIAL_MS,
         absentVersion,
         resolve: () => resolve(response),
         reject,
@@ -112,6 +130,7 @@ export class PendingMutations {
       const row = rows?.find(({ sequence }) => sequence === mutation.sequence);
       if (row) mutation.commitVersion = [Number(row.timeline), Number(row.position)];
       else if (version) this.#recordAbsence(mutation, version);
+      if (mutation.commitVersion) this.#store.storedResults.recordWrite(mutation.commitVersion);
     }
     this.#store.publishAllRows();
     for (const mutation of this.#mutations) {
@@ -120,11 +139,37 @@ export class PendingMutations {
     }
   }
 
-  handleRoundTrip(): void {
+  /** The token that `refreshToken` requests may be another user's, so it must not be attributed to earlier mutations. */
+  handleRefreshRequest(): void {
+    for (const mutation of this.#mutations) mutation.claimsHash ??= UNKNOWN_CLAIMS_HASH;
+  }
+
+  /** After a revocation, the edits that were made with other claims are no longer shown. Their calls still settle. */
+  handleClaims(claimsHash: ClaimsHash, isRevocation: boolean): void {
     for (const mutation of this.#mutations) {
-      if (!mutation.isAwaitingRoundTrip || mutation.commitVersion) continue;
+      mutation.claimsHash ??= claimsHash;
+      if (isRevocation && mutation.claimsHash !== claimsHash) mutation.edits = [];
+    }
+  }
+
+  handleRoundTripStart(): void {
+    const mutations = [...this.#mutations].filter(({ isAwaitingRoundTrip }) => isAwaitingRoundTrip);
+    this.#roundTrips.push({ startedAt: Date.now(), mutations });
+  }
+
+  handleDisconnect(): void {
+    this.#roundTrips.length = 0;
+  }
+
+  handleRoundTrip(): void {
+    const { startedAt = 0, mutations = [] } = this.#roundTrips.shift() ?? {};
+    for (const mutation of mutations) {
+      if (!this.#mutations.has(mutation) || !mutation.isAwaitingRoundTrip || mutation.commitVersion) continue;
       const { status } = this.#store.getResult(MUTATION_QUERY, this.#formatParams());
-      if (status === "loading" || status === "stale" || this.#store.hasMovingRows) this.#scheduleRoundTrip(mutation);
+      const isSlow = Date.now() - startedAt > mutation.roundTripMaxMs;
+      if (isSlow) mutation.roundTripMaxMs *= 2;
+      if (isSlow || status === "loading" || status === "stale" || this.#store.hasMovingRows)
+        this.#scheduleRoundTrip(mutation);
       else
         this.#rejectAsUnknown(mutation, "no commit has its id; the backend may have omitted that, or a rewind lost it");
     }
@@ -135,14 +180,16 @@ export class PendingMutations {
     clearTimeout(this.#unsubscribeTimer);
   }
 
-  #listEdits(query: string, version: Version): Edit[] | undefined {
+  #listEdits(query: string, version: Version, isShown = false): Edit[] | undefined {
     if (this.#hasFailedSubscription || query === MUTATION_QUERY) return [];
     const unconfirmedEdits: Edit[] = [];
     for (const { edits, commitVersion, absentVersion } of this.#mutations) {
       if (edits.length === 0 || (commitVersion && compareVersions(version, commitVersion) >= 0)) continue;
-      // Also for a query without edits, so that all results wait at one version.
-      if (!commitVersion && (!absentVersion || compareVersions(version, absentVersion) > 0)) return undefined;
-      unconfirmedEdits.push(...edits.filter((edit) => edit.query === query));
+      const queryEdits = edits.filter((edit) => edit.query === query);
+      const isUnknown = !commitVersion && (!absentVersion || compareVersions(version, absentVersion) > 0);
+      // New rows wait also if their query has no edits, so that all results wait at one version.
+      if (isUnknown && (!isShown || queryEdits.length > 0)) return undefined;
+      unconfirmedEdits.push(...queryEdits);
     }
     return unconfirmedEdits;
   }
@@ -152,8 +199,7 @@ export class PendingMutations {
     if (commitVersion && commitVersion[0] !== version[0]) this.#rejectAsUnknown(mutation, "a rewind discarded its id");
     else if (commitVersion) return;
     else if (Date.now() - startedAt >= ID_RETENTION_MS) this.#rejectAsUnknown(mutation, "its id may have expired");
-    // A held result is older than the version at which the mutation may have started.
-    else if (version === this.#store.version) mutation.absentVersion = version;
+    else mutation.absentVersion = findHighestVersion([mutation.absentVersion, version]);
   }
 
   #scheduleRoundTrip(mutation: Mutation): void {
@@ -171,6 +217,7 @@ export class PendingMutations {
 
   #removeMutation(mutation: Mutation): Mutation {
     clearTimeout(mutation.confirmationTimer);
+    clearTimeout(mutation.expiryTimer);
     if (this.#mutations.delete(mutation) && this.#mutations.size === 0) {
       this.#unsubscribeTimer = setTimeout(() => {
         this.#unsubscribe?.();

@@ -1,8 +1,9 @@
 /** The rows that a subscription shows: the server's, with the edits of the mutations that those do not include yet. */
 
-import { type RawJson, parseJson, stringifyJson } from "./json.js";
+import { type RawJson, parseJson } from "./json.js";
 import { callListener } from "./listeners.js";
 import { KeyedRowEditor, type KeyedRows, type RowEditor } from "./row-editor.js";
+import { formatRow } from "./rows.js";
 import type { UntypedRow, Version } from "./types.js";
 
 export interface Edit {
@@ -12,8 +13,8 @@ export interface Edit {
   readonly editRows: (editor: RowEditor<UntypedRow>, params: object) => void;
 }
 
-/** Returns the edits of `query` whose commits `version` lacks, in order, or `undefined` while that is unknown. */
-export type ListEdits = (query: string, version: Version) => readonly Edit[] | undefined;
+/** Returns the edits of `query` whose commits `version` lacks, in order, or `undefined` while that is unknown. `isShown` says that the rows of `version` are shown already. */
+export type ListEdits = (query: string, version: Version, isShown?: boolean) => readonly Edit[] | undefined;
 
 export interface ShownRows {
   readonly source: KeyedRows<UntypedRow>;
@@ -34,7 +35,7 @@ export function computeShownRows(
   listEdits: ListEdits,
 ): ShownRows | undefined {
   const nextEdits = listEdits(query, next.version);
-  const edits = nextEdits ?? (previous && listEdits(query, previous.version));
+  const edits = nextEdits ?? (previous && listEdits(query, previous.version, true));
   if (!edits) return previous;
   const { source, version } = nextEdits ? next : (previous as ShownRows);
   if (previous?.source === source && areArraysEqual(previous.edits, edits)) return { ...previous, version };
@@ -56,7 +57,7 @@ function reuseEqualRows(previous: KeyedRows<UntypedRow>, next: KeyedRows<Untyped
   const previousRows = new Map(previous.keys.map((key, index) => [key, previous.rows[index]]));
   const rows = next.rows.map((row, index) => {
     const previousRow = previousRows.get(next.keys[index] as string);
-    return previousRow && previousRow !== row && stringifyJson(previousRow) === stringifyJson(row) ? previousRow : row;
+    return previousRow && previousRow !== row && formatRow(previousRow) === formatRow(row) ? previousRow : row;
   });
   return areArraysEqual(previous.rows, rows) && areArraysEqual(previous.keys, next.keys)
     ? previous

@@ -9,6 +9,7 @@ export interface PreloadedResult<Row = UntypedRow> {
   readonly paramsJson: string;
   readonly version: Version;
   readonly handle: string;
+  readonly claimsHash?: string;
   readonly columns: readonly Column[];
   readonly keys: readonly string[];
   readonly rows: readonly Row[];

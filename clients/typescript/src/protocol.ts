@@ -3,6 +3,8 @@
 import { RawJson, stringifyJson } from "./json.js";
 import type { Json, ResetReason, Staleness, Version } from "./types.js";
 
+export const MUTATION_QUERY = "livejoin.mutations";
+
 export interface Column {
   name: string;
   type: string;
@@ -72,7 +74,8 @@ export type ServerMessage =
   | { type: "deployed" }
   | ({ type: "suspended"; id: number } & Staleness)
   | { type: "heartbeat"; next_bytes?: number }
-  | { type: "refreshed"; expires_at: number }
+  // `Connection` adds `claimsHash`, of the token that the message confirms.
+  | { type: "refreshed"; expires_at: number; claimsHash?: string }
   | { type: "error"; id?: number; code: string; message: string };
 
 export interface SubscribeEntry {
@@ -108,6 +111,13 @@ export type ClientMessage =
 
 export function compareVersions(left: Version, right: Version): number {
   return left[0] - right[0] || left[1] - right[1];
+}
+
+export function findHighestVersion(versions: readonly (Version | undefined)[]): Version | undefined {
+  return versions.reduce(
+    (left, right) => (left && (!right || compareVersions(left, right) >= 0) ? left : right),
+    undefined,
+  );
 }
 
 /**

@@ -1,9 +1,15 @@
-/** One query of a hook, in the form that `useSyncExternalStore` takes. Creating it has no effect on the client. */
+/**
+ * One query of a hook, in the form that `useSyncExternalStore` takes. Creating it has no effect on the client.
+ *
+ * A source keeps no rows of its own. It reads all of them from the client, which checks their claims and their version.
+ */
 
 import type { LiveClient } from "./client.js";
 import { RawJson } from "./json.js";
-import { type PreloadedResult, createCachedResult } from "./preloaded-result.js";
+import type { PreloadedResult } from "./preloaded-result.js";
 import { LOADING_RESULT } from "./store.js";
+import { formatKey, getPreloadedRows } from "./stored-results.js";
+import { getSuspenseHolds } from "./suspense-holds.js";
 import type { QueryResult, Staleness, Unsubscribe } from "./types.js";
 
 const PREVIOUS_PARAMS: Staleness = Object.freeze({
@@ -14,17 +20,20 @@ const PREVIOUS_PARAMS: Staleness = Object.freeze({
 export interface QuerySource {
   readonly subscribe: (listener: () => void) => Unsubscribe;
   readonly getResult: () => QueryResult;
+  /** Resolves once the result is not `loading`. The subscription then lasts long enough for a component to mount. */
+  readonly waitForResult: () => Promise<void>;
   readonly serverResult: QueryResult;
 }
 
-/** What a hook shows while its next parameters load. */
+/** The parameters whose rows a hook shows while its next ones load. They stay subscribed until then. */
 export interface PreviousResult {
-  result?: QueryResult;
+  params?: RawJson;
 }
 
 export const EMPTY_SOURCE: QuerySource = {
   subscribe: () => () => undefined,
   getResult: () => LOADING_RESULT,
+  waitForResult: () => Promise.resolve(),
   serverResult: LOADING_RESULT,
 };
 
@@ -36,37 +45,49 @@ export function createQuerySource(
   previous: PreviousResult | undefined,
 ): QuerySource {
   const params = new RawJson(paramsJson);
-  const serverResult = preloaded ? createCachedResult(preloaded) : LOADING_RESULT;
-  let placeholder = preloaded ? serverResult : (previous?.result ?? LOADING_RESULT);
-  function recordResult({ status, rows, keys }: QueryResult): void {
-    if (status === "loading") return;
-    // A retry after an error must not bring the old rows back.
-    placeholder = LOADING_RESULT;
-    if (previous) previous.result = rows && { status: "stale", rows, keys, staleness: PREVIOUS_PARAMS };
-  }
-  return {
-    subscribe(listener) {
-      const handleResult = (result: QueryResult) => {
-        recordResult(result);
-        listener();
-      };
-      return client.subscribe(query, params, handleResult, { preloaded });
-    },
-    getResult() {
-      const result = client.getResult(query, params);
-      return result.status === "loading" ? placeholder : result;
-    },
-    serverResult,
-  };
-}
+  const key = formatKey(query, paramsJson);
+  let previousParams = previous?.params;
+  let placeholder: QueryResult = LOADING_RESULT;
 
-/** Resolves once the result is not `loading`. The subscription then lasts long enough for a component to mount. */
-export async function waitForResult(source: QuerySource): Promise<void> {
-  // The caller is rendering, and a new connection notifies other components.
-  await Promise.resolve();
-  let unsubscribe: Unsubscribe | undefined;
-  await new Promise<void>((resolve) => {
-    unsubscribe = source.subscribe(() => source.getResult().status !== "loading" && resolve());
-  });
-  unsubscribe?.();
+  function getResult(): QueryResult {
+    const result = client.getResult(query, params, { preloaded });
+    if (result.status !== "loading" || !previousParams) return result;
+    const { rows, keys } = client.getResult(query, previousParams);
+    if (!rows) return result;
+    if (rows !== placeholder.rows) placeholder = { status: "stale", rows, keys, staleness: PREVIOUS_PARAMS };
+    return placeholder;
+  }
+
+  function subscribe(listener: () => void): Unsubscribe {
+    const unsubscribePrevious = previousParams && client.subscribe(query, previousParams, listener);
+    function handleResult({ status, rows }: QueryResult): void {
+      if (status !== "loading") {
+        // A retry after an error must not bring the old rows back.
+        previousParams = undefined;
+        unsubscribePrevious?.();
+        if (previous) previous.params = rows && params;
+      }
+      listener();
+    }
+    const unsubscribe = client.subscribe(query, params, handleResult, { preloaded });
+    // Preloaded rows that the subscription has not adopted can become invalid without a change of its result.
+    const removeChangeListener = preloaded && client.addChangeListener(listener);
+    getSuspenseHolds(client).releaseHold(key);
+    return () => {
+      removeChangeListener?.();
+      unsubscribePrevious?.();
+      unsubscribe();
+    };
+  }
+
+  async function waitForResult(): Promise<void> {
+    // The caller is rendering, and a new connection notifies other components.
+    await Promise.resolve();
+    await getSuspenseHolds(client).addHold(key, (resolve) =>
+      subscribe(() => getResult().status !== "loading" && resolve()),
+    );
+  }
+
+  const serverResult = preloaded ? getPreloadedRows(preloaded).result : LOADING_RESULT;
+  return { subscribe, getResult, waitForResult, serverResult };
 }

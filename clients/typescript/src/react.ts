@@ -18,14 +18,8 @@ import {
 import type { LiveClient } from "./client.js";
 import { type InheritedRows, applyInheritedRows, matchRows } from "./inherited-rows.js";
 import { type PreloadedResult, filterPreloadedResult } from "./preloaded-result.js";
-import { serializeParams } from "./protocol.js";
-import {
-  EMPTY_SOURCE,
-  type PreviousResult,
-  type QuerySource,
-  createQuerySource,
-  waitForResult,
-} from "./query-source.js";
+import { compareVersions, serializeParams } from "./protocol.js";
+import { EMPTY_SOURCE, type PreviousResult, type QuerySource, createQuerySource } from "./query-source.js";
 import type { ConnectionState, ListResult, Query, QueryResult, RowsResult, UntypedRow, Version } from "./types.js";
 
 const ClientContext = createContext<LiveClient | undefined>(undefined);
@@ -83,7 +77,7 @@ export function useSuspenseLiveQuery<Params extends object, Row = UntypedRow>(
   if (typeof window === "undefined")
     throw new Error(`query "${query}" is not preloaded, so only the browser renders it`);
   // eslint-disable-next-line @typescript-eslint/only-throw-error -- React 18 and Preact lack `use`.
-  throw waitForResult(source);
+  throw source.waitForResult();
 }
 
 function useQuerySource(query: string, params: object | null, options: QueryOptions): QuerySource {
@@ -125,9 +119,19 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   // One additional row shows whether the list continues.
   const addLimit = (rowCount: number) =>
     serializeHookParams(params) === null ? null : ({ ...params, limit: rowCount + 1 } as Params);
-  const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount), options);
-  const requestedResult = useLiveQuery(query, addLimit(counts.requestedCount));
-  const isExtended = counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined;
+  const [loadedParams, requestedParams] = [addLimit(counts.loadedCount), addLimit(counts.requestedCount)];
+  const loadedResult = useLiveQuery(query, loadedParams, options);
+  const requestedResult = useLiveQuery(query, requestedParams);
+  const client = useLiveClient();
+  const getVersion = (params: Params | null) => (params ? client.getResultVersion(query, params) : undefined);
+  // The longer result may be from the cache. It replaces the shorter one only once it is as current.
+  const isRequestedCurrent = () => {
+    if (loadedResult.status === "live") return requestedResult.status === "live";
+    const [loadedVersion, requestedVersion] = [getVersion(loadedParams), getVersion(requestedParams)];
+    return !loadedVersion || (requestedVersion !== undefined && compareVersions(requestedVersion, loadedVersion) >= 0);
+  };
+  const isExtended =
+    counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined && isRequestedCurrent();
   if (isExtended) {
     const shownRows = applyInheritedRows(
       loadedResult.rows ? loadedResult : { keys: [], rows: [] },
@@ -137,7 +141,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   }
   if (counts !== storedCounts) setCounts(counts);
   const result = isExtended ? requestedResult : loadedResult;
-  const { loadedCount, inheritedRows } = counts;
+  const { loadedCount, requestedCount, inheritedRows } = counts;
 
   return useMemo(() => {
     const hasMore = result.rows !== undefined && result.rows.length > loadedCount;
@@ -147,7 +151,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
         : current;
     const paging = {
       hasMore,
-      isLoadingMore: hasMore && requestedResult.status === "loading",
+      isLoadingMore: hasMore && requestedCount > loadedCount && !requestedResult.error,
       loadMoreError: hasMore ? requestedResult.error : undefined,
       loadMore: () => {
         if (!hasMore) return;
@@ -158,7 +162,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
     if (!result.rows) return { ...result, ...paging };
     const { keys, rows } = applyInheritedRows(result, inheritedRows);
     return { ...result, rows: rows.slice(0, loadedCount), keys: keys.slice(0, loadedCount), ...paging };
-  }, [result, requestedResult, listKey, loadedCount, inheritedRows, pageSize]);
+  }, [result, requestedResult, listKey, loadedCount, requestedCount, inheritedRows, pageSize]);
 }
 
 export function useConnectionState(): ConnectionState {

@@ -41,7 +41,8 @@ export class ResultCache<Value> {
     }
   }
 
-  deleteValues(predicate: (value: Value) => boolean = () => true): void {
-    for (const [key, { value }] of this.#entries) if (predicate(value)) this.takeValue(key);
+  deleteValues(): void {
+    this.#entries.clear();
+    this.#rowCount = 0;
   }
 }

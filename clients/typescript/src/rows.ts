@@ -34,21 +34,29 @@ export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): R
   const removedIndexes = groupIndexesByValue(previous.rows, (index) => !nextKeys.has(previous.keys[index] as string));
   const rows = next.rows.map((row, index) => {
     const previousRow =
-      previousRows.get(next.keys[index] as string) ??
-      previous.rows[removedIndexes.get(JSON.stringify(row))?.pop() ?? -1];
+      previousRows.get(next.keys[index] as string) ?? previous.rows[removedIndexes.get(formatRow(row))?.pop() ?? -1];
     return previousRow ? updateRow(previousRow, Object.entries(row)) : row;
   });
   return { ...next, rows };
 }
 
-/** Returns the indexes of `rows` for which `isIncluded` holds, by the row's JSON. Each group is in reverse order. */
+/** Returns equal text for equal rows. An optimistic edit may have put a `bigint` into `row`, which `JSON.stringify` refuses. */
+export function formatRow(row: unknown): string {
+  try {
+    return JSON.stringify(row);
+  } catch {
+    return JSON.stringify(row, (_, value: unknown) => (typeof value === "bigint" ? { bigint: String(value) } : value));
+  }
+}
+
+/** Returns the indexes of `rows` for which `isIncluded` holds, by `formatRow`. Each group is in reverse order. */
 export function groupIndexesByValue(
   rows: readonly unknown[],
   isIncluded: (index: number) => boolean,
 ): Map<string, number[]> {
   const groups = new Map<string, number[]>();
   for (const index of [...rows.keys()].filter(isIncluded).reverse()) {
-    const json = JSON.stringify(rows[index]);
+    const json = formatRow(rows[index]);
     const group = groups.get(json) ?? [];
     group.push(index);
     groups.set(json, group);

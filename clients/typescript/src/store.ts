@@ -4,25 +4,31 @@
  * Invariant: whenever a listener runs, all results that have rows and are not suspended are at one version, `version`. So
  * a message is applied to every subscription before the first listener is called, and after a reconnect nothing new is
  * requested until the results have resumed, which they do together. A suspended result is `stale`, at its own version.
+ *
+ * Rows carry the claims that the gateway had in force when it sent them. After a revocation, all subscriptions resume under new
+ * ids, so that no message of the previous claims applies to them. Revoked rows are shown only for the duration of a move.
  */
 
+import type { ClaimsHash } from "./claims.js";
 import { updateHandle } from "./compact.js";
 import { LiveError } from "./error.js";
 import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
 import { type ListEdits, type ShownRows, computeShownRows } from "./optimistic-rows.js";
-import { CACHED, type PreloadedResult, createCachedResult } from "./preloaded-result.js";
+import { CACHED, type PreloadedResult } from "./preloaded-result.js";
 import {
   type ClientMessage,
   type GatewayLimits,
+  MUTATION_QUERY,
   type ResultsMessage,
   type SubscribeEntry,
   compareVersions,
+  findHighestVersion,
 } from "./protocol.js";
 import { countSubscribeBytes } from "./request-queue.js";
-import { ResultCache } from "./result-cache.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";
 import { SeenVersion } from "./seen-version.js";
+import { type StoredResults, formatKey, formatListKey } from "./stored-results.js";
 import type { LoadingResult, QueryResult, ResetEvent, Staleness, Unsubscribe, Version } from "./types.js";
 
 export const LOADING_RESULT: LoadingResult = Object.freeze({ status: "loading" });
@@ -40,15 +46,17 @@ const UNCONFIRMED: Staleness = Object.freeze({
 /** A subscription outlives its last listener by this long, so that a component that remounts finds its rows. */
 const RETENTION_MS = 1_000;
 
-/** The bound on the random delay before a `forbidden` or `unavailable` query is requested again. It doubles with each refusal. */
+/** The bound on the random delay before a refused query is requested again. It doubles with each refusal. */
 const REFUSAL_RETRY_INITIAL_MS = 1_000;
 const REFUSAL_RETRY_MAX_MS = 15_000;
+const REFUSAL_CODES = new Set(["forbidden", "unavailable", "too_many_subscriptions"]);
 
 /** The bound on the random delay from a deploy to the retry of the failed queries. It spreads the requests of all tabs. */
 const DEPLOY_RETRY_MAX_MS = 2_000;
 
 interface Subscription {
   readonly key: string;
+  readonly listKey: string;
   readonly query: string;
   readonly params: RawJson;
   readonly listeners: Listeners<undefined>;
@@ -56,6 +64,12 @@ interface Subscription {
   rowSet?: RowSet;
   shownRows?: ShownRows;
   handle?: string;
+  /** The claims that `rowSet` is from. */
+  claimsHash?: ClaimsHash;
+  /** Set from a revocation of `claimsHash` until the next rows. */
+  isRevoked?: boolean;
+  /** Whether it has had rows or an error, after which stored rows would be a step back. */
+  hasStarted?: boolean;
   /** Set while updates do not move its rows: from a disconnect or a suspension until `subscribed`. */
   hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
   /** Set while its first rows are not shown, or its request is not repeated, below this version of a one-shot answer. */
@@ -73,15 +87,15 @@ interface Subscription {
   removalTimer?: ReturnType<typeof setTimeout>;
   /** Set from a deploy until the retry of its error. */
   deployRetryTimer?: ReturnType<typeof setTimeout>;
-  /** Set from a `forbidden` or `unavailable` error until the next result. */
+  /** Set from an error with one of `REFUSAL_CODES` until the next result. */
   refusalRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
 }
 
-/** The rows from which a new subscription resumes. */
-type CachedRows = ReturnType<typeof createCachedRows>;
-
 export class ResultStore {
-  readonly cache: ResultCache<CachedRows>;
+  readonly storedResults: StoredResults;
+  /** The claims that the gateway has in force, as of the last applied message. */
+  connectionClaimsHash: ClaimsHash | undefined;
+  hasEdits: (query: string) => boolean = () => false;
   version: Version | undefined;
   listEdits: ListEdits = () => [];
   readonly seenVersion = new SeenVersion();
@@ -98,8 +112,8 @@ export class ResultStore {
   #connectionStaleness: Staleness | undefined;
 
   /** `scheduleRequests` is called when `takeRequests` has something new to return. */
-  constructor(scheduleRequests: () => void, cachedRowCountMax = 0) {
-    this.cache = new ResultCache(cachedRowCountMax);
+  constructor(scheduleRequests: () => void, storedResults: StoredResults) {
+    this.storedResults = storedResults;
     this.#scheduleRequests = scheduleRequests;
   }
 
@@ -116,6 +130,10 @@ export class ResultStore {
 
   get hasMovingRows(): boolean {
     return [...this.#subscriptionsByKey.values()].some(({ hold }) => hold?.staleness === MOVING);
+  }
+
+  get hasRevokedRows(): boolean {
+    return [...this.#subscriptionsByKey.values()].some(({ isRevoked, result }) => isRevoked && result.rows);
   }
 
   /** Whether a first result that the connection is advancing has had to wait for more than one one-shot answer. */
@@ -138,15 +156,25 @@ export class ResultStore {
     return ids;
   }
 
-  getResult(query: string, paramsJson: string): QueryResult {
-    const key = formatKey(query, paramsJson);
-    return (this.#subscriptionsByKey.get(key) ?? this.cache.getValue(key))?.result ?? LOADING_RESULT;
+  getResult(query: string, paramsJson: string, preloaded?: PreloadedResult): QueryResult {
+    const subscription = this.#subscriptionsByKey.get(formatKey(query, paramsJson));
+    if (subscription?.hasStarted) return subscription.result;
+    // Only a subscription applies edits.
+    if (this.hasEdits(query)) return LOADING_RESULT;
+    return this.storedResults.findRows(query, paramsJson, preloaded)?.result ?? LOADING_RESULT;
   }
 
-  /** Returns the version of the server's rows, if the result has rows. */
+  /** Returns the version of the server's rows that a subscription shows, if it shows any. */
   getResultVersion(query: string, paramsJson: string): Version | undefined {
     const subscription = this.#subscriptionsByKey.get(formatKey(query, paramsJson));
-    return subscription?.result.rows && (subscription.hold ?? this).version;
+    if (!subscription?.shownRows) return undefined;
+    const { shownRows, rowSet, hold } = subscription;
+    return shownRows.source === rowSet ? (hold ?? this).version : shownRows.version;
+  }
+
+  /** Returns the highest version that is known to exist. A commit that has not started is above it. */
+  findKnownVersion(): Version | undefined {
+    return findHighestVersion([this.version, this.seenVersion.highest?.version, ...this.listHeldVersions()]);
   }
 
   /** Requires `publishAllRows` since the last message. */
@@ -167,8 +195,8 @@ export class ResultStore {
     preloaded?: PreloadedResult,
   ): Unsubscribe {
     const key = formatKey(query, paramsJson);
-    const subscription =
-      this.#subscriptionsByKey.get(key) ?? this.#createSubscription(key, query, paramsJson, preloaded);
+    const subscription = this.#subscriptionsByKey.get(key) ?? this.#createSubscription(key, query, paramsJson);
+    if (!subscription.hasStarted) this.#adoptStoredRows(subscription, preloaded);
     clearTimeout(subscription.removalTimer);
     // The result is read at the call, since an earlier listener may have replaced it through `retry` or `close`.
     const removeListener = subscription.listeners.add(() => listener(subscription.result));
@@ -213,17 +241,29 @@ export class ResultStore {
     for (const { subscription, delta, rowSet } of changes) {
       if ((!subscription.rowSet || subscription.hold?.staleness === CACHED) && unreachedVersion)
         subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
+      if (subscription.rowSet && subscription.rowSet !== rowSet)
+        this.storedResults.recordChange(subscription.listKey, version);
+      // A handle does not name its claims, so a gateway takes that of other claims for an outdated one.
+      const haveClaimsChanged = (subscription.claimsHash ?? this.connectionClaimsHash) !== this.connectionClaimsHash;
+      const reason = delta.reset === "expired" && haveClaimsChanged ? "query_changed" : delta.reset;
+      // The next rows may have to wait, and an edit must not be applied to the revoked ones meanwhile.
+      if (subscription.isRevoked && (subscription.minimumVersion || !this.listEdits(subscription.query, version)))
+        this.#hideRows(subscription);
       subscription.rowSet = rowSet;
-      subscription.isRequestRepeated = false;
+      subscription.claimsHash = this.connectionClaimsHash;
+      subscription.hasStarted = true;
+      subscription.isRequestRepeated = subscription.isRevoked = false;
       subscription.hold = subscription.refusalRetry = undefined;
       this.#publishRows(subscription);
       subscription.handle = updateHandle(subscription.handle, delta);
       const { query, params } = subscription;
-      if (delta.reset && !subscription.minimumVersion)
-        this.#resets.push({ query, params: parseJson(params.text) as object, reason: delta.reset, version });
+      if (reason && !subscription.minimumVersion)
+        this.#resets.push({ query, params: parseJson(params.text) as object, reason, version });
     }
     for (const subscription of this.#subscriptionsByKey.values()) {
       const { minimumVersion, hold } = subscription;
+      // An update also confirms the rows that it does not list.
+      if (type === "update" && subscription.rowSet && !hold) subscription.claimsHash = this.connectionClaimsHash;
       if (!minimumVersion || hold || compareVersions(version, minimumVersion) < 0) continue;
       if (subscription.rowSet && unreachedVersion) {
         subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
@@ -255,16 +295,24 @@ export class ResultStore {
     if (subscription) this.#holdRows(subscription, staleness);
   }
 
-  applyError(id: number, error: LiveError, areLimitsConfirmed: boolean): void {
+  applyError(id: number, error: LiveError): void {
     const subscription = this.#subscriptionsById.get(id);
     if (!subscription) return;
     this.#subscriptionsById.delete(id);
     subscription.id = undefined;
-    if (error.code !== "too_many_subscriptions" && this.#scheduleRepeatedRequest(subscription)) return;
-    // It was requested before the gateway had stated its limit, and now waits for a free slot.
-    subscription.isRequestDue = error.code === "too_many_subscriptions" && areLimitsConfirmed;
-    if (error.code === "forbidden" || error.code === "unavailable") {
+    subscription.hasStarted = true;
+    if (error.code !== "too_many_subscriptions") {
+      this.#requestExcessSubscriptions();
+      if (this.#scheduleRepeatedRequest(subscription)) return;
+    }
+    if (REFUSAL_CODES.has(error.code)) {
       this.#scheduleRefusalRetry(subscription);
+      // A refused resume leaves the rows and their token valid. Held rows of `MUTATION_QUERY` would hold all others.
+      const isResume = subscription.hold && subscription.result.rows && subscription.query !== MUTATION_QUERY;
+      if (error.code === "unavailable" && isResume) {
+        this.#holdRows(subscription, { cause: "query", message: error.message });
+        return;
+      }
       dropRows(subscription);
       if (subscription.result.error?.code === error.code) return;
     }
@@ -301,13 +349,29 @@ export class ResultStore {
       this.#holdRows(subscription, subscription.result.status === "live" ? MOVING : DISCONNECTED);
   }
 
+  /** Revokes the rows of all claims but `claimsHash`. Returns whether every subscription has to resume, as after a move. */
+  revokeRows(claimsHash: ClaimsHash, isConnected: boolean): boolean {
+    const subscriptions = [...this.#subscriptionsByKey.values()];
+    for (const subscription of subscriptions)
+      subscription.isRevoked = subscription.rowSet !== undefined && subscription.claimsHash !== claimsHash;
+    const hasOtherClaims = this.connectionClaimsHash !== claimsHash || subscriptions.some((it) => it.isRevoked);
+    if (isConnected && hasOtherClaims) {
+      const endedIds = [...this.#endedIds, ...this.#subscriptionsById.keys()];
+      this.handleMove();
+      this.#endedIds.push(...endedIds);
+    }
+    this.publishAllRows();
+    return isConnected && hasOtherClaims;
+  }
+
   /** Marks the rows that have not resumed since a move as stale. */
   expireMove(): void {
     for (const subscription of this.#subscriptionsByKey.values())
       if (subscription.hold?.staleness === MOVING) this.#holdRows(subscription, DISCONNECTED);
   }
 
-  handleConnect(): void {
+  handleConnect(claimsHash: ClaimsHash): void {
+    this.connectionClaimsHash = claimsHash;
     this.seenVersion.handleConnect();
     // Without a resume token, the new gateway may be behind the old one.
     const subscriptions = [...this.#subscriptionsByKey.values()];
@@ -373,20 +437,34 @@ export class ResultStore {
     return entries;
   }
 
-  #createSubscription(key: string, query: string, paramsJson: string, preloaded?: PreloadedResult): Subscription {
+  #createSubscription(key: string, query: string, paramsJson: string): Subscription {
     const [params, listeners] = [new RawJson(paramsJson), new Listeners<undefined>()];
-    const subscription = { key, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
-    const candidates = [
-      this.cache.takeValue(key),
-      preloaded && createCachedRows(preloaded, preloaded, preloaded.version),
-    ];
-    const [newestRows] = candidates
-      .filter((it) => it !== undefined)
-      .sort((left, right) => compareVersions(right.hold.version, left.hold.version));
-    this.#publishRows(Object.assign(subscription, newestRows));
+    const listKey = formatListKey(query, paramsJson);
+    const subscription = { key, listKey, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
     this.#subscriptionsByKey.set(key, subscription);
     this.#scheduleRequests();
     return subscription;
+  }
+
+  #adoptStoredRows(subscription: Subscription, preloaded: PreloadedResult | undefined): void {
+    const storedRows = this.storedResults.takeRows(subscription.query, subscription.params.text, preloaded);
+    if (!storedRows) return;
+    const { claimsHash, version, handle, rowSet, result } = storedRows;
+    Object.assign(subscription, { claimsHash, handle, rowSet, hold: { version, staleness: CACHED }, hasStarted: true });
+    if (!this.hasEdits(subscription.query)) {
+      subscription.shownRows = { source: rowSet, version, edits: [], edited: rowSet };
+      subscription.result = result;
+    }
+    this.#publishRows(subscription);
+    if (subscription.listeners.size > 0) this.#changedSubscriptions.add(subscription);
+    this.#scheduleRequests();
+  }
+
+  /** The end of a subscription may have made room for those that a gateway has refused. */
+  #requestExcessSubscriptions(): void {
+    for (const subscription of this.#subscriptionsByKey.values())
+      if (subscription.result.error?.code === "too_many_subscriptions" && subscription.id === undefined)
+        subscription.isRequestDue = true;
   }
 
   /**
@@ -419,19 +497,20 @@ export class ResultStore {
   }
 
   #removeSubscription(subscription: Subscription): void {
-    const { key, query, id, handle, rowSet, shownRows, refusalRetry, deployRetryTimer, removalTimer } = subscription;
+    const { key, id, handle, rowSet, claimsHash, refusalRetry, deployRetryTimer, removalTimer } = subscription;
     const version = (subscription.hold ?? this).version;
-    // Rows with pending edits would lack them later.
-    if (rowSet && shownRows?.edited === rowSet && handle !== undefined && version)
-      this.cache.addValue(key, createCachedRows({ query, handle }, rowSet, version), rowSet.rows.length);
+    if (rowSet && rowSet === subscription.shownRows?.source && handle !== undefined && version)
+      this.storedResults.addRows(key, { claimsHash, version, handle, rowSet });
     clearTimeout(deployRetryTimer);
     clearTimeout(removalTimer);
     clearTimeout(refusalRetry?.timer);
     this.#subscriptionsByKey.delete(key);
+    // A mutation or a waiter may have waited for its rows.
+    this.#scheduleRequests();
     if (id === undefined) return;
     this.#subscriptionsById.delete(id);
     this.#endedIds.push(id);
-    this.#scheduleRequests();
+    this.#requestExcessSubscriptions();
   }
 
   #failSubscription(subscription: Subscription, error: LiveError): void {
@@ -443,6 +522,7 @@ export class ResultStore {
       this.notifyListeners();
     };
     dropRows(subscription);
+    subscription.hasStarted = true;
     this.#setResult(subscription, { status: "error", error, retry });
   }
 
@@ -456,18 +536,19 @@ export class ResultStore {
   #publishRows(subscription: Subscription): void {
     const { rowSet, result, hold } = subscription;
     const version = (hold ?? this).version;
-    if (!rowSet || !version || subscription.minimumVersion) return;
-    const shownRows = computeShownRows(
-      subscription.shownRows,
-      { source: rowSet, version },
-      subscription,
-      this.listEdits,
-    );
+    if (!rowSet || !version) return;
+    if (subscription.isRevoked) {
+      if (hold?.staleness !== MOVING) this.#hideRows(subscription);
+      return;
+    }
+    const next = subscription.minimumVersion ? subscription.shownRows : { source: rowSet, version };
+    const shownRows = next && computeShownRows(subscription.shownRows, next, subscription, this.listEdits);
     subscription.shownRows = shownRows;
     if (!shownRows) return;
     const { rows, keys } = shownRows.edited;
     const sourceStaleness = hold && hold.staleness !== MOVING ? hold.staleness : this.#connectionStaleness;
-    const staleness = sourceStaleness ?? (shownRows.source === rowSet ? undefined : UNCONFIRMED);
+    const waitStaleness = subscription.minimumVersion ? CACHED : shownRows.source === rowSet ? undefined : UNCONFIRMED;
+    const staleness = sourceStaleness ?? waitStaleness;
     if (result.rows === rows && result.keys === keys && result.staleness === staleness) return;
     this.#setResult(
       subscription,
@@ -475,14 +556,15 @@ export class ResultStore {
     );
   }
 
+  #hideRows(subscription: Subscription): void {
+    subscription.shownRows = undefined;
+    if (subscription.result.rows) this.#setResult(subscription, LOADING_RESULT);
+  }
+
   #setResult(subscription: Subscription, result: QueryResult): void {
     subscription.result = result;
     this.#changedSubscriptions.add(subscription);
   }
-}
-
-function createCachedRows({ query, handle }: { query: string; handle: string }, rowSet: RowSet, version: Version) {
-  return { query, handle, rowSet, hold: { version, staleness: CACHED }, result: createCachedResult(rowSet) };
 }
 
 function cancelDeployRetry(subscription: Subscription): void {
@@ -492,16 +574,12 @@ function cancelDeployRetry(subscription: Subscription): void {
 
 function dropRows(subscription: Subscription): void {
   subscription.rowSet = subscription.handle = subscription.hold = subscription.minimumVersion = undefined;
-  subscription.shownRows = undefined;
-  subscription.isRequestRepeated = subscription.isMinimumVersionRaised = false;
+  subscription.shownRows = subscription.claimsHash = undefined;
+  subscription.isRequestRepeated = subscription.isMinimumVersionRaised = subscription.isRevoked = false;
 }
 
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {
   const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
   // An untyped caller's `undefined` would make the message invalid, which ends every subscription.
   return { id, query: typeof query === "string" ? query : "", params, resume };
-}
-
-function formatKey(query: string, paramsJson: string): string {
-  return `${query} ${paramsJson}`;
 }

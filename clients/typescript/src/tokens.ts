@@ -1,3 +1,4 @@
+import { type ClaimsHash, hashClaims, readClaims } from "./claims.js";
 import { LiveError, wrapError } from "./error.js";
 
 /** A JWT, or a function that gets a new one from your backend. */
@@ -13,6 +14,12 @@ const WAKE_INTERVAL_MIN_MS = 1_000;
 const JWT_PATTERN = /^[\w-]+\.[\w-]+\.[\w-]*$/;
 const TOKEN_TIMEOUT_MS = 15_000;
 
+/**
+ * `isRevocation` says that rows of other claims must no longer be shown: after `requestRefresh`, or for another subject. Some
+ * identity providers change a claim in every token, so a routine refresh alone is no revocation.
+ */
+type TokenHandler = (claimsHash: ClaimsHash, isRevocation: boolean) => void;
+
 /** Times are from `Date.now()`. */
 interface CachedToken {
   readonly token: string;
@@ -23,13 +30,22 @@ interface CachedToken {
 
 /** Keeps a token until its refresh is due, so that a wave of reconnects does not reach the application's backend. */
 export class TokenCache {
+  /** The newest token, also after `invalidateToken`. */
+  latestToken: string | undefined;
+  /** That of `latestToken`. It is absent from `requestRefresh` until the next token. */
+  claimsHash: ClaimsHash | undefined;
+  /** Whether any claims other than those of the first token have been in use, or are requested. */
+  haveClaimsChanged = false;
   readonly #source: TokenSource;
+  readonly #handleToken: TokenHandler;
+  #isRevocationDue = false;
   #cached: CachedToken | undefined;
   #request: Promise<string> | undefined;
   /** The gateway's Unix time minus `performance.now()`, once a token has expired early because the local clock is behind. */
   #gatewayClockOffsetMs = NaN;
 
-  constructor(source: TokenSource) {
+  constructor(source: TokenSource, handleToken: TokenHandler) {
+    this.#handleToken = handleToken;
     this.#source = source;
   }
 
@@ -69,7 +85,8 @@ export class TokenCache {
 
   /** As `invalidateToken`, but `getUsableToken` can still return the previous token. */
   requestRefresh(): void {
-    this.#request = undefined;
+    this.#request = this.claimsHash = undefined;
+    this.#isRevocationDue = this.haveClaimsChanged = true;
     if (this.#cached) this.#cached.isRefreshRequested = true;
   }
 
@@ -89,14 +106,27 @@ export class TokenCache {
         const expiryTime = Date.now() + validityMs;
         const refreshTime = expiryTime - Math.min(REFRESH_MARGIN_MS, validityMs / 2);
         this.#cached = { token, refreshTime, expiryTime };
+        this.#adoptToken(token);
         return token;
       },
       (cause: unknown) => {
-        if (this.#request === request) this.#request = undefined;
+        if (this.#request !== request) return this.getToken();
+        this.#request = undefined;
         throw wrapError(cause, "token_failed", "the token function failed");
       },
     );
     return request;
+  }
+
+  #adoptToken(token: string): void {
+    const previousToken = this.latestToken ?? token;
+    const claimsHash = hashClaims(token);
+    const isRevocation = this.#isRevocationDue || readClaims(previousToken).sub !== readClaims(token).sub;
+    this.haveClaimsChanged ||= claimsHash !== hashClaims(previousToken);
+    this.latestToken = token;
+    this.claimsHash = claimsHash;
+    this.#isRevocationDue = false;
+    this.#handleToken(claimsHash, isRevocation);
   }
 }
 
@@ -127,14 +157,4 @@ function estimateValidityMs(token: string, gatewayTime: number): number {
   const boundsMs = [exp * 1000 - Date.now(), exp * 1000 - gatewayTime, (exp - iat) * 1000];
   const estimatesMs = boundsMs.filter((boundMs) => boundMs > 0);
   return estimatesMs.length > 0 ? Math.min(...estimatesMs) : DEFAULT_VALIDITY_MS;
-}
-
-/** Returns no claims for a malformed token, which the gateway refuses with the precise cause. */
-function readClaims(token: string): { exp?: number; iat?: number } {
-  try {
-    const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    return { ...(JSON.parse(payload) as object) };
-  } catch {
-    return {};
-  }
 }

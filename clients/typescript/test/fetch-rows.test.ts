@@ -273,10 +273,10 @@ describe("the version of a fetchRows answer", () => {
     expect(answers).toEqual([...answers].sort((left, right) => left.position - right.position));
   });
 
-  test("marks an answer as stale after a wait of 2 s for a repeated request", async () => {
+  test.each([0, 1_500])("marks an answer of age %i ms as stale once its wait makes it 2 s old", async (ageMs) => {
     const { client, fetchMock } = createFetchingClient();
     fetchMock.mockImplementation((_url, request) => {
-      const response = Response.json({ version: [1, Date.now()], log_tag: 7, columns: [], rows: [] });
+      const response = Response.json({ version: [1, Date.now()], log_tag: 7, age_ms: ageMs, columns: [], rows: [] });
       const delayMs = (request?.body as string).includes("slow") ? 3_000 : 0;
       return new Promise((resolve) => setTimeout(resolve, delayMs, response));
     });
@@ -285,7 +285,7 @@ describe("the version of a fetchRows answer", () => {
     for (let pollCount = 0; pollCount < 16; pollCount++) {
       await vi.advanceTimersByTimeAsync(700);
       void client.fetchRows("fast", {}).then(({ version, staleness }) => {
-        answers.push({ isOld: Date.now() - version[1] >= 2_000, isMarked: staleness !== undefined });
+        answers.push({ isOld: ageMs + Date.now() - version[1] >= 2_000, isMarked: staleness !== undefined });
       });
     }
     expect(answers.some(({ isOld }) => isOld)).toBe(true);

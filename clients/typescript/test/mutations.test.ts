@@ -160,6 +160,23 @@ test("undoes a mutation whose id does not arrive, but not while the results are 
   expect(states.at(-1)).toBe("a 1");
 });
 
+test("decides a mutation only by a prompt answer to its own round trip", async () => {
+  const { socket, call, insertValue } = await startInsert();
+  call.respond();
+  await vi.advanceTimersByTimeAsync(500);
+  const laterCall = insertValue("c");
+  await runMicrotasks();
+  laterCall.respond();
+  await vi.advanceTimersByTimeAsync(3_000);
+  socket.emitUpdate([1, 6], buildInsert("b"), buildCount(2), buildCommit(1, [1, 6]));
+  socket.emitDescription();
+  await vi.advanceTimersByTimeAsync(1_500);
+  socket.emitDescription();
+  socket.emitUpdate([1, 7], buildInsert("c"), buildCount(3), buildCommit(2, [1, 7]));
+  await runMicrotasks();
+  expect([call.outcome, laterCall.outcome]).toEqual(["saved", "saved"]);
+});
+
 test("does not show the edits again after a rewind of the commit", async () => {
   const { socket, states, call } = await startInsert();
   socket.emitUpdate([1, 6], buildInsert("b"), buildCount(2), buildCommit(1, [1, 6]));

@@ -14,7 +14,7 @@ import { createRoot, hydrateRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 
-import { buildChange, buildResult, createFakeClient } from "./support/fake-gateway.js";
+import { buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
 
 vi.stubGlobal("IS_REACT_ACT_ENVIRONMENT", true);
 beforeEach(() => void vi.useFakeTimers());
@@ -25,8 +25,8 @@ function Values({ query, params = {}, ...options }: { query: string; params?: ob
 }
 
 /** Renders under `StrictMode`, and records the text of every commit. */
-async function renderClient(children: ReactNode) {
-  const fixture = createFakeClient();
+async function renderClient(children: ReactNode, token?: () => string) {
+  const fixture = createFakeClient(token);
   const container = document.createElement("div");
   const root = createRoot(container);
   onTestFinished(() => act(() => root.unmount()));
@@ -171,6 +171,47 @@ test("a list with other parameters starts with one page", async () => {
   expect(await socket.takeMessages()).toMatchObject([{ subscriptions: [{ params: { id: 2, limit: 3 } }] }]);
 });
 
+test("a list does not return to the cached rows of a longer subscription", async () => {
+  const { commits, socket, loadMore, renderChildren } = await renderPages();
+  loadMore();
+  await socket.takeMessages();
+  act(() => socket.emitSubscribed([1, 1], buildResult(2, 0, 1, 2, 3)));
+  renderChildren(null);
+  await act(() => vi.advanceTimersByTimeAsync(1_000));
+  renderChildren(<Pages listId={1} />);
+  await socket.takeMessages();
+  act(() => socket.emitSubscribed([1, 1], { id: 3, resumed: true }));
+  loadMore();
+  await socket.takeMessages();
+  act(() => socket.emitUpdate([1, 2], buildChange(3, 7)));
+  expect(commits.at(-1)).toBe("[7,1] loading");
+  act(() => socket.emitEvent("close"));
+  expect(commits.at(-1)).toBe("[7,1] loading");
+});
+
+test("a list does not return to a first page that is older than its last rows", async () => {
+  const { commits, socket, loadMore, renderChildren } = await renderPages();
+  loadMore();
+  await socket.takeMessages();
+  act(() => socket.emitSubscribed([1, 1], buildResult(2, 0, 1, 2, 3)));
+  await act(() => vi.advanceTimersByTimeAsync(1_000));
+  act(() => socket.emitUpdate([1, 2], buildChange(2, 7)));
+  renderChildren(null);
+  renderChildren(<Pages listId={1} />);
+  expect(commits.at(-1)).toBe("loading end");
+});
+
+test("a list that keeps its previous rows is not loading more", async () => {
+  function List({ listId }: { listId: number }) {
+    const { status, isLoadingMore } = useLiveList("first", { id: listId }, 2, { keepPreviousData: true });
+    return `${status} ${isLoadingMore}`;
+  }
+  const { container, socket, renderChildren } = await renderClient(<List listId={1} />);
+  act(() => socket.emitSubscribed([1, 1], buildResult(1, 0, 1, 2)));
+  renderChildren(<List listId={2} />);
+  expect(container.textContent).toBe("stale false");
+});
+
 test("server rendering shows loading, and does not connect", async () => {
   const { client, sockets } = createFakeClient();
   const Status = () => useConnectionState().status;
@@ -266,6 +307,47 @@ test("keepPreviousData shows the previous rows until the next result or error", 
   expect(commits.filter((text, index) => text !== commits[index - 1]).join("")).toBe(
     "[loading][live [1]][stale [1]][live [3]][stale [3]][error][loading][live [3]][loading]",
   );
+});
+
+test("preloaded rows and those of previous parameters do not outlast a change of user", async () => {
+  let team = 1;
+  const createValues = (id: number) => [
+    <Values key="previous" query="second" params={{ id }} keepPreviousData />,
+    id > 1 && <Values key="preloaded" query="first" preloaded={PRELOADED} />,
+  ];
+  const { client, container, socket, renderChildren } = await renderClient(createValues(1), () =>
+    createToken(3_600_000, { team }),
+  );
+  act(() => socket.emitSubscribed([1, 1], buildResult(1, 1)));
+  renderChildren(createValues(2));
+  expect(container.textContent).toBe("[stale [1]][stale [3]]");
+  team = 2;
+  await act(() => Promise.all([client.refreshToken(), vi.advanceTimersByTimeAsync(1_500)]));
+  expect(container.textContent).toBe("[loading][loading]");
+});
+
+test("the Suspense hook keeps a large result while its component waits for another one", async () => {
+  function Report() {
+    return useSuspenseLiveQuery("first", {}).rows.length + useSuspenseLiveQuery("second", {}).rows.length;
+  }
+  const { container, socket, renderChildren } = await renderClient(
+    <Suspense fallback="waiting">
+      <Report />
+    </Suspense>,
+  );
+  for (const id of [1, 2]) {
+    await act(() => vi.advanceTimersByTimeAsync(2_500));
+    socket.emitSubscribed([1, 1], buildResult(id, ...Array<number>(10_000).keys()));
+    await act(() => vi.advanceTimersByTimeAsync(0));
+  }
+  expect(container.textContent).toBe("20000");
+  await socket.takeMessages();
+  renderChildren(null);
+  await vi.advanceTimersByTimeAsync(1_000);
+  const endedIds = (await socket.takeMessages()).flatMap((message) =>
+    message.type === "unsubscribe" ? message.ids : [],
+  );
+  expect(endedIds).toEqual([1, 2]);
 });
 
 class ErrorBoundary extends Component<{ children: ReactNode }, { message?: string }> {

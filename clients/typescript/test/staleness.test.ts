@@ -175,6 +175,24 @@ describe("a silent gateway", () => {
     expect(first.slice(resultCount)).toMatchObject([{ status: "stale", staleness: TABLE_WAIT }]);
   });
 
+  test.each(["before", "after"])(
+    "has no live rows after a pause, if a queued message runs %s the tab is shown",
+    async (order) => {
+      const { socket, first } = await createLiveClient();
+      const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
+      onTestFinished(() => visibility.mockRestore());
+      document.dispatchEvent(new Event("visibilitychange"));
+      vi.setSystemTime(Date.now() + 70_000);
+      if (order === "before") socket.emitMessage({ type: "heartbeat" });
+      visibility.mockReturnValue("visible");
+      document.dispatchEvent(new Event("visibilitychange"));
+      if (order === "after") socket.emitMessage({ type: "heartbeat" });
+      expect(first.at(-1)?.status).toBe("stale");
+      socket.emitMessage({ type: "refreshed", expires_at: 0 });
+      expect(first.at(-1)?.status).toBe("live");
+    },
+  );
+
   test("has no live rows after 51 s in a tab that stays hidden", async () => {
     const { first } = await createLiveClient();
     const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
