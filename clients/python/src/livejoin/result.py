@@ -22,7 +22,7 @@ class Result:
     rows: tuple[Row, ...]
     #: Why the server has replaced the rows instead of continuing them, such as "rewind".
     reset: str | None = None
-    #: Why the rows may be more than 2 s old: "disconnected", or one of the protocol's causes.
+    #: Why the rows may be more than 2 s old: "disconnected", "backlog", or one of the protocol's causes.
     stale_cause: str | None = None
 
 
