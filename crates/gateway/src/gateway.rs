@@ -638,7 +638,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
-        let sockets = self.connections.iter().filter(|(_, connection)| connection.kind != ConnectionKind::Query);
+        let sockets = self.connections.iter().filter(|(_, it)| it.kind != ConnectionKind::Query || it.is_streaming);
         let mut ids = Vec::from_iter(sockets.map(|(id, _)| id));
         ids.sort_by_cached_key(|id| self.connections[*id].partition);
         self.drain = Some(Drain::new(ids, self.services.directory.list_peers().next().is_some()));

@@ -16,6 +16,7 @@ impl Connection {
         self.active_subscriptions[0].consume_changes(&mut services.engines, version);
         self.kind = ConnectionKind::EventStream;
         self.version = Some(version);
+        self.lag.replaced_version = None;
         self.previous_version = None;
         self.next_update_at = services.now + services.config.get_update_interval();
         services.output.append_json_message(body);
@@ -28,6 +29,7 @@ impl Connection {
         services: &mut Services,
         version: Version,
     ) -> Result<(), Termination> {
+        let unchanged_version = self.find_unchanged_version(&services.engines);
         self.version = self.version.max(Some(version));
         self.reset_at = None;
         self.schedule_empty_update(services.now);
@@ -42,6 +44,8 @@ impl Connection {
         let successor = Subscription::open(services, &self.create_subscriber(services), &request)?;
         self.active_subscriptions.remove(0).close_cursors(&mut services.engines);
         self.pending_groups.push(PendingGroup::new(vec![successor], None, services.now));
+        self.lag.replaced_version = unchanged_version;
+        self.watch_lag(services);
         Ok(())
     }
 }

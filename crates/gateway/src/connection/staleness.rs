@@ -29,6 +29,10 @@ pub(super) struct Lag {
     pub version_limit: Option<Version>,
     /// Whether a change at or below the frontiers is unsent, because of pacing or a gap.
     pub has_unsent_change: bool,
+    /// While an event stream fetches its next result: the highest version at which the client's rows are exact.
+    pub replaced_version: Option<Version>,
+    /// `frontier` when a cursor was detached, until its answer is sent. A reset says nothing about the versions in between.
+    detached_frontier: Option<Version>,
     /// The cause that the client was told last.
     reported_cause: Option<StaleCause>,
     /// Whether the connection is in `Services::watched_connections`.
@@ -52,7 +56,10 @@ impl Lag {
         match subscriptions.iter().try_fold(self.version_limit.unwrap_or(VERSION_MAX), lower_frontier) {
             Some(VERSION_MAX) => self.set_frontier(services.engines.get_highest_frontier()),
             Some(frontier) if !self.has_empty_range => self.set_frontier(Some(frontier)),
-            _ => _ = self.detached_since.get_or_insert(services.now),
+            _ => {
+                self.detached_since.get_or_insert(services.now);
+                self.detached_frontier = self.detached_frontier.or(self.frontier);
+            }
         }
     }
 
@@ -139,7 +146,10 @@ impl Connection {
         // The client's rows are then still those that were reported as stale.
         let is_update_awaited = self.lag.detached_since.is_some()
             || (self.lag.has_unsent_change && services.freshness.is_behind(self.version, threshold, services.now));
-        let is_change_overdue = self.lag.has_unsent_change
+        if self.lag.detached_since.is_none() && self.reset_at.is_none() {
+            self.lag.detached_frontier = None;
+        }
+        let is_change_overdue = (self.lag.has_unsent_change || self.lag.replaced_version.is_some())
             && services.freshness.is_behind(self.find_unchanged_version(&services.engines), threshold, services.now);
         let cause = match is_answer_overdue || is_change_overdue || self.lag.is_at_least(threshold, services) {
             true => Some(services.find_stale_cause()),
@@ -149,7 +159,10 @@ impl Connection {
     }
 
     /// Returns the highest version at which the client's rows are known to be exact: below every unsent change, and in no gap.
-    fn find_unchanged_version(&self, engines: &Engines) -> Option<Version> {
+    pub(super) fn find_unchanged_version(&self, engines: &Engines) -> Option<Version> {
+        if self.lag.replaced_version.is_some() {
+            return self.lag.replaced_version;
+        }
         let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
         let find_cursor_version = |cursor| match engines.get_cursor_status(cursor) {
             CursorStatus::Readable { next_change: Some(Version { timeline, position }), upper, .. } => {
@@ -158,7 +171,8 @@ impl Connection {
             CursorStatus::Readable { upper, .. } => Some(upper),
             _ => None,
         };
-        let version = cursors.clone().filter_map(find_cursor_version).fold(VERSION_MAX, Version::min);
+        let version_max = self.reset_at.and(self.lag.detached_frontier).unwrap_or(VERSION_MAX);
+        let version = cursors.clone().filter_map(find_cursor_version).fold(version_max, Version::min);
         self.version.max(Some(engines.lower_below_gaps(cursors, version)))
     }
 

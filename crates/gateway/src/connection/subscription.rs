@@ -315,6 +315,10 @@ impl Subscription {
             body.extend_from_slice(br#","stale":"#);
             append_json(&mut body, &Staleness::from(cause));
         }
+        if let Some(time) = services.freshness.get_current_time(Some(version)) {
+            body.extend_from_slice(br#","age_ms":"#);
+            append_json(&mut body, &services.now.saturating_duration_since(time).as_millis());
+        }
         if let Some(change) = services.engines.read_changes(self.result, version).1.last() {
             body.extend_from_slice(br#","handle":""#);
             body.extend_from_slice(&change.handle.encode_text());

@@ -10,6 +10,7 @@ mod isolation;
 mod random;
 mod recovery;
 mod requests;
+mod result_age;
 mod slow_links;
 mod staleness;
 mod standbys;

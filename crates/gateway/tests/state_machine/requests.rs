@@ -167,11 +167,11 @@ fn answer_one_shot_queries() {
         run_query("new_items", 1000, &|cluster| _ = cluster.log.rewind_to(40)),
     ];
     expect![[r#"
-        {"version":[1,10],"log_tag":1,"handle":"AAAAAZv_TQ2kjBV4vjiDxA","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[20,21],[10,11]]}
-        {"version":[1,20],"log_tag":1,"handle":"AAAAAZv_TQ2x88W-UVeX7A","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
+        {"version":[1,10],"log_tag":1,"age_ms":5,"handle":"AAAAAZv_TQ2kjBV4vjiDxA","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[20,21],[10,11]]}
+        {"version":[1,20],"log_tag":1,"age_ms":19,"handle":"AAAAAZv_TQ2x88W-UVeX7A","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
         forbidden: the guard of query "private_items" returns no row
         unavailable: the result was not available within 30s
-        {"version":[1,30],"log_tag":1,"handle":"AAAAAdsws7tnk0tYFj4ImA","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
+        {"version":[1,30],"log_tag":1,"age_ms":51,"handle":"AAAAAdsws7tnk0tYFj4ImA","columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
         unknown_query: query "own_rows" is not defined
         rewound: a rewind discarded version [1, 1000]
     "#]].assert_eq(&(outcomes.join("\n") + "\n"));

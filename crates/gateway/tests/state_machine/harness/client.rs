@@ -129,6 +129,10 @@ impl Client {
 
     pub fn handle_message(&mut self, log: &Log, text: String) {
         let text = shorten_keys(&text);
+        let is_event_stream_result = text.starts_with(r#"{"version":"#);
+        if is_event_stream_result {
+            return self.messages.push(text);
+        }
         let has_active = self.subscriptions.values().any(|subscription| subscription.is_active);
         match serde_json::from_str(&text).unwrap() {
             ServerMessage::Update { version, results } => {

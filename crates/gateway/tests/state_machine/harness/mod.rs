@@ -21,7 +21,7 @@ use livejoin_protocol::view::{EndCause, ViewBatch, ViewResponse};
 use livejoin_protocol::{Address, Message};
 use serde_json::json;
 
-use self::client::{Client, Subscription};
+pub use self::client::{Client, Subscription};
 use self::engine::{Engine, MockLink};
 pub use self::log::{LIST_COUNT, Log, QUERIES, Row, Table};
 
