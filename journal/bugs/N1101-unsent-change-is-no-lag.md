@@ -11,4 +11,5 @@ Its own version would not do: on a quiet connection, that is old although the ro
 
 **Test.** `report_a_change_that_the_update_interval_delays` in `crates/gateway`. No test covers a gap.
 
-**Limit.** A paced reset counts from the version of its answer, so the lag before that answer does not add to `--max-reset-delay-ms`.
+**Second fix.** A paced reset counted from the version of its answer, so the lag before that answer did not add to `--max-reset-delay-ms`. It now counts
+from the frontier at which the cursor was detached: `add_the_wait_for_a_reset_to_its_pacing`.
