@@ -12,6 +12,7 @@ mod data_type;
 mod datetime;
 mod datum;
 mod definitions;
+mod dependency;
 mod error;
 mod expr;
 mod float_text;
@@ -49,6 +50,7 @@ pub use datum::{Datum, Interval, Value};
 pub use definitions::{
     Definitions, FunctionDefinition, FunctionParameter, Policy, Restriction, Subscriber, ViewDefinition,
 };
+pub use dependency::Dependency;
 pub use error::{EvaluationError, TypeError, redact_operands};
 pub use expr::{
     CollatedFunction, CollationMarker, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly,

@@ -57,6 +57,10 @@ pub struct Schema {
     /// The streams that hold only a part of a large transaction. The views that read one wait as for `Table::wait_reason`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_streams: Vec<WaitingStreams>,
+    /// By the name of a query: why it waits as for `Table::wait_reason`. One that does not compile waits instead of failing.
+    /// Empty below cluster version 13, whose gateways ignore it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub waiting_queries: BTreeMap<String, String>,
 }
 
 /// Streams of one table or routing.
@@ -158,6 +162,7 @@ impl Default for Schema {
             names: None,
             complete_position: 0,
             waiting_streams: Vec::new(),
+            waiting_queries: BTreeMap::new(),
             upstream_forks: BTreeMap::new(),
             proven_loss: None,
             query_refusals: BTreeMap::new(),

@@ -21,14 +21,13 @@ pub(crate) struct ViewSpec {
     pub partition: PartitionId,
     /// Whether the view reads a stream of `partition`. Otherwise the partition only chooses its engines.
     pub is_confined: bool,
-    /// Whether the subscription's query or guard reads a waiting table. Such a view is never sent to an engine, whose
+    /// Whether the subscription's query waits, or it or its guard reads a waiting table. Such a view is never sent to an engine, whose
     /// result would not be exact, so its cursors keep fetching until a deploy moves them to another view.
     pub is_waiting: bool,
 }
 
 /// What a gateway needs of a query to write its results.
-#[derive(Clone)]
-#[cfg_attr(test, derive(Default))]
+#[derive(Clone, Default)]
 pub(crate) struct PreparedQuery {
     pub name: String,
     pub column_names: ColumnNames,
@@ -39,7 +38,7 @@ pub(crate) struct PreparedQuery {
     pub description_hash: u64,
     /// The claim that selects the query's partition, if one does.
     pub confining_claim: Option<String>,
-    /// Present if the query or its guard reads a waiting table.
+    /// Present if the query waits, or it or its guard reads a waiting table.
     pub table_wait: Option<Staleness>,
 }
 
@@ -48,6 +47,8 @@ pub(crate) struct Binding {
     pub view: ViewSpec,
     /// The views of the guard that must all have a row: one for the client's values, and one per guarded element.
     pub guards: Vec<ViewSpec>,
+    /// Whether the query waits and does not compile, so that its views are unknown. `view` is then a placeholder.
+    pub is_uncompiled: bool,
 }
 
 /// The streams that a query or its guard reads in some views, and that wait.
@@ -105,14 +106,23 @@ impl Catalog {
         self.application.get_schema().is_lost_upstream(version.timeline, version.position)
     }
 
-    /// Returns a message for each waiting table.
+    /// Returns a message for each waiting table and query.
     pub fn list_wait_messages(&self) -> impl Iterator<Item = String> {
-        self.application.get_schema().list_waiting_tables().map(|(table, reason)| create_wait(table, reason).message)
+        let schema = self.application.get_schema();
+        let table_waits = schema.list_waiting_tables().map(|(table, reason)| create_wait(table, reason));
+        let query_waits = schema.waiting_queries.keys().filter_map(|name| find_query_wait(name, schema));
+        table_waits.chain(query_waits).map(|wait| wait.message)
     }
 
     pub fn bind_query(&self, name: &str, params: &Params, claims: &JsonObject) -> Result<Binding, ClientError> {
-        let query =
-            self.application.get_query(name).map_err(|error| ClientError::new(error_code::UNKNOWN_QUERY, error))?;
+        let query = match self.application.get_query(name) {
+            Ok(query) => query,
+            Err(error) => {
+                let wait = find_query_wait(name, self.application.get_schema());
+                let binding = wait.map(|wait| bind_uncompiled_query(name, wait));
+                return binding.ok_or_else(|| ClientError::new(error_code::UNKNOWN_QUERY, error));
+            }
+        };
         let params = &params.split_members().ok_or_else(|| {
             ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object whose names are valid Unicode")
         })?;
@@ -132,8 +142,21 @@ impl Catalog {
             query: prepared_query,
             view: create_view_spec(query, parameters, is_waiting),
             guards: guard_parameters.into_iter().filter_map(create_guard_spec).collect(),
+            is_uncompiled: false,
         })
     }
+}
+
+fn bind_uncompiled_query(name: &str, wait: Staleness) -> Binding {
+    let query = PreparedQuery { name: name.to_owned(), table_wait: Some(wait), ..PreparedQuery::default() };
+    let view = ViewSpec {
+        query_fingerprint: 0,
+        parameters: Bytes::new(),
+        partition: PartitionId(0),
+        is_confined: false,
+        is_waiting: true,
+    };
+    Binding { query: Arc::new(query), view, guards: Vec::new(), is_uncompiled: true }
 }
 
 fn create_view_spec(query: &Query, parameters: Vec<u8>, is_waiting: bool) -> ViewSpec {
@@ -144,6 +167,11 @@ fn create_view_spec(query: &Query, parameters: Vec<u8>, is_waiting: bool) -> Vie
 
 fn create_wait(table: &Table, reason: &str) -> Staleness {
     Staleness { cause: StaleCause::Table, message: format!("table \"{}\" is unavailable: {reason}", table.name) }
+}
+
+fn find_query_wait(name: &str, schema: &Schema) -> Option<Staleness> {
+    let reason = schema.waiting_queries.get(name)?;
+    Some(Staleness { cause: StaleCause::Table, message: format!("query \"{name}\" is unavailable: {reason}") })
 }
 
 fn list_stream_waits(query: &Query, prepared_query: &PreparedQuery, schema: &Schema) -> Vec<StreamWait> {
@@ -191,7 +219,7 @@ fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
         description_hash: xxhash_rust::xxh3::xxh3_64(&description_json),
         description_json,
         confining_claim: query.find_confining_claim().map(str::to_owned),
-        table_wait: find_table_wait(query, schema),
+        table_wait: find_table_wait(query, schema).or_else(|| find_query_wait(&query.name, schema)),
     }
 }
 

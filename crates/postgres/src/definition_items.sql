@@ -1,15 +1,17 @@
--- Further rows of `fingerprint_items.sql`: those that `definitions.sql` reads for the views :view_names, the functions
--- :function_names and the tables :table_ids. It has the policies and roles only if :has_role.
-    UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin, relnamespace::regnamespace) FROM pg_class WHERE relname = ANY(:view_names)
-    UNION ALL SELECT 0, r.xmax, concat_ws(' ', r.oid, r.xmin)
-        FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid WHERE relname = ANY(:view_names)
-    UNION ALL SELECT 0, a.xmax, concat_ws(' ', attrelid, attnum, a.xmin)
-        FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid WHERE relname = ANY(:view_names) AND attnum > 0
-    UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin, pronamespace::regnamespace) FROM pg_proc WHERE proname = ANY(:function_names)
-    UNION ALL SELECT polrelid, xmax, concat_ws(' ', oid, xmin) FROM pg_policy WHERE :has_role AND polrelid = ANY(:table_ids)
-    UNION ALL SELECT oid, xmax, concat_ws(' ', oid, relowner, relforcerowsecurity, relacl,
-            (SELECT nspacl FROM pg_namespace WHERE oid = relnamespace))
-        FROM pg_class WHERE :has_role AND oid = ANY(:table_ids)
-    UNION ALL SELECT 0, xmax, concat_ws(' ', roleid, member, xmin) FROM pg_auth_members WHERE :has_role
-    UNION ALL SELECT 0, '0', concat_ws(' ', oid, rolname, rolsuper, rolbypassrls, rolinherit)
-        FROM pg_roles WHERE :has_role AND (oid IN (SELECT member FROM pg_auth_members) OR rolsuper OR rolbypassrls OR rolname = :role)
+-- Further rows of `fingerprint_items.sql`: those that `definitions.sql` reads for each row of `dependencies.sql`. Each has
+-- its `xmin`, so that a change is noticed even after it has been reverted.
+    UNION ALL SELECT object_id, writer_xid, item FROM :dependency_rows, LATERAL (
+        SELECT n.xmax, concat_ws(' ', n.oid, n.xmin) WHERE n.oid IS NOT NULL
+        UNION ALL SELECT c.xmax, concat_ws(' ', c.oid, c.xmin) WHERE c.oid IS NOT NULL
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_class WHERE c.relkind = 'v' AND relname = name
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_rewrite WHERE c.relkind = 'v' AND ev_class = c.oid
+        UNION ALL SELECT xmax, concat_ws(' ', attnum, xmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+            AND (c.relkind = 'v' OR attacl IS NOT NULL)
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = c.oid
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE kind = 'function' AND proname = name
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_type WHERE kind = 'type' AND typname = name AND typnamespace = n.oid
+        UNION ALL SELECT xmax, concat_ws(' ', roleid, member, xmin) FROM pg_auth_members WHERE kind = 'role' AND member = ANY(role_ids)
+        UNION ALL SELECT xmax, concat_ws(' ', datdba, xmin) FROM pg_database WHERE kind = 'role' AND datname = current_database()
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin, rolname, rolsuper, rolbypassrls, rolinherit)
+            FROM :roles WHERE kind = 'role' AND oid = ANY(role_ids)
+    ) rows (writer_xid, item)

@@ -22,6 +22,7 @@ mod column_swaps;
 mod connection;
 mod decoder;
 mod definitions;
+mod dependencies;
 mod error;
 mod event_reader;
 mod event_trigger;

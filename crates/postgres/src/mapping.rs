@@ -383,6 +383,7 @@ fn build_schema(
         settings: catalog.settings.settings.clone(),
         complete_position: 0,
         waiting_streams: Vec::new(),
+        waiting_queries: BTreeMap::new(),
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),

@@ -14,6 +14,7 @@ pub(crate) struct SourceMetrics {
     pub table_copies: Counter,
     pub session_errors: Counter,
     pub waiting_tables: Gauge,
+    pub waiting_queries: Gauge,
     pub failed_queries: Gauge,
     pub snapshot_remaining_seconds: Gauge,
     pub is_active: Gauge,
@@ -40,6 +41,11 @@ impl SourceMetrics {
             ("is_active", "1 while this source holds the writer epoch", &self.is_active),
             ("is_streaming", "1 while this source follows the replication stream", &self.is_streaming),
             ("waiting_tables", "Tables whose queries wait, as of this source's last deploy", &self.waiting_tables),
+            (
+                "waiting_queries",
+                "Queries that wait for their definitions, as of this source's last deploy",
+                &self.waiting_queries,
+            ),
             ("failed_queries", "Queries that do not compile, as of this source's last deploy", &self.failed_queries),
             (
                 "snapshot_remaining_seconds",

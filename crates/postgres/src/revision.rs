@@ -30,8 +30,7 @@ pub(crate) struct TableRevision {
     pub relations: BTreeMap<u32, RelationRevision>,
     /// The stored columns, by index.
     pub columns: BTreeMap<usize, ColumnRevision>,
-    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation or type,
-    /// or a query another meaning.
+    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation or type.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collation_change_lsn: Option<u64>,
     /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.

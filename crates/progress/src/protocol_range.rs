@@ -41,12 +41,14 @@ pub enum Incompatibility {
 
 impl ProtocolRange {
     /// Returns the range of this build. In a debug build, `LIVEJOIN_TEST_NEXT_RELEASE` adds the next version, so that
-    /// tests run a mixed cluster with one binary.
+    /// tests run a mixed cluster with one binary. `LIVEJOIN_TEST_PREVIOUS_RELEASE` removes the newest one, so that they
+    /// create a log whose upgrade is not finalized.
     pub fn get_supported() -> Self {
-        static IS_NEXT_RELEASE: LazyLock<bool> =
-            LazyLock::new(|| std::env::var_os("LIVEJOIN_TEST_NEXT_RELEASE").is_some());
-        let is_next_release = cfg!(debug_assertions) && *IS_NEXT_RELEASE;
-        Self { max: SUPPORTED_RANGE.max + u8::from(is_next_release), ..SUPPORTED_RANGE }
+        static TEST_VERSION_MAX: LazyLock<ProtocolVersion> = LazyLock::new(|| {
+            let is_set = |name| u8::from(std::env::var_os(name).is_some());
+            SUPPORTED_RANGE.max + is_set("LIVEJOIN_TEST_NEXT_RELEASE") - is_set("LIVEJOIN_TEST_PREVIOUS_RELEASE")
+        });
+        if cfg!(debug_assertions) { Self { max: *TEST_VERSION_MAX, ..SUPPORTED_RANGE } } else { SUPPORTED_RANGE }
     }
 
     pub fn contains_version(self, version: ProtocolVersion) -> bool {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{
-    Bump, CLOCK_INPUT, DataType, Datum, EvaluationError, InputId, PartitionId, Row, Schema, SessionSettings, TableId,
-    append_datum, get_partition, parse_json,
+    Bump, CLOCK_INPUT, DataType, Datum, Dependency, EvaluationError, InputId, PartitionId, Row, Schema,
+    SessionSettings, TableId, append_datum, get_partition, parse_json,
 };
 use livejoin_progress::ProtocolVersion;
 use serde_json::value::RawValue;
@@ -61,6 +61,9 @@ pub struct Query {
     pub shapes: Option<Arc<Shapes>>,
     /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
+    /// The objects of the upstream catalog that decide its result, without those of its guard. A table is among them only
+    /// if a role's privileges apply to it.
+    pub dependencies: BTreeSet<Dependency>,
     /// See `BoundStatement::unqualified_table_locations`.
     pub(crate) unqualified_table_locations: BTreeSet<sqlparser::tokenizer::Location>,
     /// See `BoundStatement::token_projections`.
@@ -126,6 +129,7 @@ impl Query {
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let binding_hash = compute_binding_hash(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
+        let dependencies = statement.dependencies.clone();
         let token_projections = statement.token_projections.clone();
         let unqualified_table_locations = statement.unqualified_table_locations.clone();
         let names = Vec::from_iter(statement.columns.iter().map(|(name, _)| name.clone()));
@@ -159,6 +163,7 @@ impl Query {
             plan,
             shapes: shapes.map(Arc::new),
             partition_value,
+            dependencies,
             unqualified_table_locations,
             token_projections,
             partition_count: schema.partition_count,
@@ -203,6 +208,11 @@ impl Query {
             &serde_json::to_vec(&(binding_hash, columns, partition_parameters, self.get_inputs(PartitionId(0))))
                 .expect("a type has no map"),
         )
+    }
+
+    /// Lists `dependencies`, and those of the guard.
+    pub fn list_dependencies(&self) -> impl Iterator<Item = &Dependency> {
+        self.dependencies.iter().chain(self.guard.iter().flat_map(|guard| &guard.dependencies))
     }
 
     /// Returns whether the query has `ORDER BY`, or inherits an order from its inputs.

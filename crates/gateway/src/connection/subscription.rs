@@ -116,7 +116,13 @@ impl Subscription {
 
     /// Moves the cursors to the views that the current application and claims select, where those differ.
     pub fn rebind_query(&mut self, services: &mut Services, subscriber: &Subscriber) -> Result<(), ClientError> {
-        let binding = services.get_catalog().bind_query(&self.query.name, &self.params, &subscriber.claims)?;
+        let mut binding = services.get_catalog().bind_query(&self.query.name, &self.params, &subscriber.claims)?;
+        if binding.is_uncompiled {
+            // The previous views decide whether the query has changed once it compiles again.
+            let views = self.list_cursors().map(|cursor| services.engines.get_view_spec(cursor).clone());
+            binding.guards = views.map(|view| ViewSpec { is_waiting: true, ..view }).collect();
+            binding.view = binding.guards.remove(0);
+        }
         subscriber.reserve_element_guards(&binding.guards, self.count_element_guards())?;
         let tenant = subscriber.get_tenant(services, &binding.query);
         let engines = &mut services.engines;

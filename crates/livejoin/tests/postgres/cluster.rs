@@ -25,8 +25,17 @@ pub struct Cluster {
     directory: TempDir,
     arguments: Vec<String>,
     process: Option<Child>,
-    /// Whether the nodes support one more protocol version after a restart.
-    pub is_next_release: bool,
+    /// Applies from the next restart on.
+    pub release: Release,
+}
+
+/// The newest protocol version that the nodes support. Only a debug build can lower or raise it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(not(debug_assertions), expect(dead_code))]
+pub enum Release {
+    Previous,
+    Current,
+    Next,
 }
 
 #[derive(Deserialize)]
@@ -125,13 +134,13 @@ impl Cluster {
     }
 
     pub fn spawn(directory: TempDir, url: &str, arguments: &[&str]) -> Self {
+        Self::spawn_release(directory, url, arguments, Release::Current)
+    }
+
+    pub fn spawn_release(directory: TempDir, url: &str, arguments: &[&str], release: Release) -> Self {
         let arguments = [&["up", "--app=.", "--port=0", "--log-format=json", "--postgres", url], arguments].concat();
-        let mut cluster = Self {
-            directory,
-            arguments: arguments.into_iter().map(str::to_owned).collect(),
-            process: None,
-            is_next_release: false,
-        };
+        let mut cluster =
+            Self { directory, arguments: arguments.into_iter().map(str::to_owned).collect(), process: None, release };
         cluster.spawn_process();
         cluster
     }
@@ -139,7 +148,11 @@ impl Cluster {
     fn spawn_process(&mut self) {
         let log_file = File::options().create(true).append(true).open(self.directory.path().join("up.log")).unwrap();
         let mut command = create_command(self.directory.path());
-        command.envs(self.is_next_release.then_some(("LIVEJOIN_TEST_NEXT_RELEASE", "1")));
+        command.envs(match self.release {
+            Release::Previous => Some(("LIVEJOIN_TEST_PREVIOUS_RELEASE", "1")),
+            Release::Current => None,
+            Release::Next => Some(("LIVEJOIN_TEST_NEXT_RELEASE", "1")),
+        });
         self.process = Some(command.args(&self.arguments).stderr(log_file).spawn().unwrap());
     }
 
@@ -152,9 +165,17 @@ impl Cluster {
 
     /// Stops every node, calls `while_stopped`, and starts the cluster on the same log with another query.
     pub fn restart(&mut self, query_sql: &str, while_stopped: impl FnOnce()) {
+        let directory = self.get_path("");
+        self.restart_with_files(|| {
+            while_stopped();
+            write_query(&directory, query_sql);
+        });
+    }
+
+    /// As `restart`, with the queries that the directory has.
+    pub fn restart_with_files(&mut self, while_stopped: impl FnOnce()) {
         self.stop_process();
         while_stopped();
-        write_query(self.directory.path(), query_sql);
         self.spawn_process();
         self.wait_for_manifest();
     }

@@ -6,6 +6,7 @@ mod cluster;
 mod collations;
 mod connection_strings;
 mod database;
+mod definition_history;
 mod definitions;
 mod deploys;
 mod dev;

@@ -2,7 +2,7 @@
 
 use livejoin_progress::{ProtocolRange, ProtocolVersion};
 
-use crate::cluster::{create_command, get_json};
+use crate::cluster::{Release, create_command, get_json};
 use crate::script::Script;
 
 fn get_cluster_version(script: &Script) -> ProtocolVersion {
@@ -20,7 +20,7 @@ fn raise_the_cluster_version_only_on_request_and_keep_it() {
     script.check_followed("INSERT INTO items VALUES (1, 1)");
 
     let (database, mut cluster) = script.check_results();
-    cluster.is_next_release = true;
+    cluster.release = Release::Next;
     cluster.restart(QUERY, || {});
     let mut script = Script::attach(database, cluster, QUERY);
     script.check_followed("ALTER TABLE items ADD title text; INSERT INTO items VALUES (2, 1)");

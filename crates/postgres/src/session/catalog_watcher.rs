@@ -25,7 +25,7 @@ use crate::settings::UpstreamSettings;
 use crate::setup::LOCK_NOT_AVAILABLE;
 use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Sources};
-use crate::tables::CatalogCheck;
+use crate::tables::{CatalogCheck, OBSERVATION_INTERVAL_MAX};
 
 /// The guard does not watch a table that is missing, or a privilege. So while a query or a table has an error, the
 /// catalog is read periodically: at most once per this interval, and for at most one part in this many of the time.
@@ -38,11 +38,16 @@ const MIGRATION_RETRY_INTERVAL_MIN: Duration = Duration::from_millis(250);
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
 pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
+const OBSERVATION_GAP_SQL: &str = "SELECT json_build_object('lsn', pg_current_wal_insert_lsn() - '0/0',
+    'unix_time_us', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint)";
+
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
     shadowing: ShadowingCheck,
     /// Whether the overloads have changed since every query was last tested for them.
     has_untested_overloads: bool,
+    /// The start of the newest check.
+    checked_at: Option<Instant>,
     /// When to read the catalog although the guard reports no change.
     read_at: Option<Instant>,
     /// Set while a lock keeps the catalog from being read, or a refusal is delayed.
@@ -66,6 +71,7 @@ impl CatalogWatcher {
             guard,
             shadowing: ShadowingCheck::default(),
             has_untested_overloads: false,
+            checked_at: None,
             read_at,
             is_blocked: false,
             mapping: sources.current.clone(),
@@ -96,36 +102,34 @@ impl CatalogWatcher {
         handle: &SourceHandle,
         config: &SessionConfig,
     ) -> Result<CatalogCheck> {
+        let previous_check_at = self.checked_at.replace(Instant::now());
         let outcome = self.guard.check_catalog(connection).await?;
         if outcome.role_settings_hash != self.role_settings_hash {
             return Err(SourceError::TargetChanged("a setting of the role or the database has changed".to_owned()));
         }
         let mut check = outcome.check;
+        if previous_check_at.is_none_or(|time| time.elapsed() > OBSERVATION_INTERVAL_MAX) {
+            let gap = connection.query_json(OBSERVATION_GAP_SQL).await?;
+            handle.call(move |ingest| ingest.observe_gap(gap)).await?;
+        }
         self.report_reverts(connection, handle).await?;
         if outcome.has_changed && !self.is_blocked || self.is_read_due() {
             self.read_catalog(connection, handle, config).await?;
             self.report_reverts(connection, handle).await?;
         }
         if self.is_blocked {
-            check.altered_table_ids.extend(self.guard.list_changed_tables(connection).await?);
+            self.guard.mark_changed_objects(connection, &mut check).await?;
         }
         if self.has_untested_overloads {
-            check.altered_table_ids.extend(self.list_untested_tables());
+            check.untested_query_names.clone_from(&self.shadowing.untested_query_names);
         }
         Ok(check)
     }
 
-    /// Returns PostgreSQL's ids of the tables of the queries that a lock has kept from being tested for overloads.
-    fn list_untested_tables(&self) -> impl Iterator<Item = u32> {
-        let names = self.shadowing.untested_query_names.iter();
-        let queries = names.filter_map(|name| self.mapping.application.get_query(name).ok());
-        let table_ids = BTreeSet::from_iter(queries.flat_map(|query| query.list_used_columns().into_keys()));
-        self.mapping.tables.iter().filter(move |it| table_ids.contains(&it.table.id)).map(|it| it.upstream.id)
-    }
-
     async fn report_reverts(&mut self, connection: &mut Connection, handle: &SourceHandle) -> Result<()> {
         let (suspects, states) = (self.guard.reverts.take_suspects(), self.guard.reverts.take_update());
-        if suspects.is_empty() && states.is_none() {
+        let hidden_row_updates = self.guard.take_hidden_row_updates();
+        if suspects.is_empty() && states.is_none() && hidden_row_updates.is_empty() {
             return Ok(());
         }
         let lsn = connection.query_json("SELECT pg_current_wal_insert_lsn() - '0/0'").await?;
@@ -133,6 +137,7 @@ impl CatalogWatcher {
             .call(move |ingest| {
                 suspects.into_iter().for_each(|(relation_id, cause)| ingest.discard_table(relation_id, cause));
                 states.into_iter().for_each(|states| ingest.set_table_states(states, lsn));
+                hidden_row_updates.into_iter().for_each(|rows| ingest.observe_hidden_rows(rows, lsn));
             })
             .await
     }
@@ -244,7 +249,8 @@ pub(super) async fn compile_sources(
     let kept_refusals = previous.query_refusals.clone().into_iter();
     report.refusals.extend(kept_refusals.filter(|(name, _)| report.lock_errors.contains_key(name)));
     has_met_lock |= !report.lock_errors.is_empty();
-    Ok((CompiledSources { current: current.refuse_queries(report.refusals), target, has_met_lock }, guard))
+    let (current, dependency_revisions) = (current.refuse_queries(report.refusals), guard.list_dependency_revisions());
+    Ok((CompiledSources { current, target, dependency_revisions, has_met_lock }, guard))
 }
 
 /// Separates the errors of the files, which fail a deploy, from those of the connection, which end the session.

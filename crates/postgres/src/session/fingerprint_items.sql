@@ -1,6 +1,6 @@
 -- The catalog rows that the relations :relation_ids with the enums :enum_ids depend on: for each, the id of the relation
--- or enum (0 for all of them, 1 for overloads), the transaction that has updated or deleted it, and a text that
--- changes with it.
+-- or enum (0 for all of them, 1 for overloads) or of the dependency, the transaction that has updated or deleted it, and a
+-- text that changes with it.
 --
 -- The texts cover the revisions of `catalog.sql`, and what else makes a table unfit for replication.
 (

@@ -260,7 +260,12 @@ async fn replicate_tables(
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
                 session.load_snapshot(&sources, &mapping, unpublished_ids, server, slot.is_some(), started_at).await?;
-            (CompiledSources { current, target: None, has_met_lock: compiled.has_met_lock }, guard, None)
+            let dependency_revisions = guard.list_dependency_revisions();
+            (
+                CompiledSources { current, target: None, dependency_revisions, has_met_lock: compiled.has_met_lock },
+                guard,
+                None,
+            )
         }
     };
     session.enable_slot_failover().await?;

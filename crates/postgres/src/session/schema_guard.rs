@@ -6,7 +6,7 @@
 //!
 //! A commit can be decoded before other sessions see it, and until then it looks like a transaction in progress. The
 //! `xmax` of a compared catalog row names such a transaction. The check waits briefly for it to end, or to be idle, which
-//! proves that it has not committed. Otherwise it reports the row's table as altered, and only that table's queries
+//! proves that it has not committed. Otherwise it reports the row's table or dependency as altered, and only its queries
 //! wait. It takes no lock on a replicated table.
 //!
 //! An insert of a catalog row has no such trace. A new column or first inheritance child also updates the table's row, no
@@ -24,7 +24,8 @@ use super::revert_guard::{INDEX_SCAN_SETTINGS_SQL, RevertGuard, TableStates};
 use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
-use crate::definitions::build_definition_items_sql;
+use crate::definitions::fill_template;
+use crate::dependencies::{DependencyStates, WatchedDependencies};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
@@ -58,6 +59,11 @@ const OVERLOADS_OBJECT_ID: u32 = 1;
 pub(super) struct SchemaGuard {
     /// The watched tables, by the id of each of their relations and enums.
     table_ids: BTreeMap<u32, BTreeSet<u32>>,
+    dependencies: WatchedDependencies,
+    /// The newest result of `hidden_rows.sql`.
+    hidden_rows_json: Option<String>,
+    /// Those results that have differed from their predecessor, until they are taken.
+    hidden_row_updates: Vec<DependencyStates>,
     fingerprint_sql: String,
     fingerprint: String,
     object_hashes_sql: String,
@@ -115,6 +121,7 @@ impl SchemaGuard {
             }
         }
         let reverts = RevertGuard::new(tables, publication, table_states);
+        let dependencies = WatchedDependencies::new(mappings);
         let relation_ids = format_id_array(relation_ids.into_iter());
         let queries_sql = Vec::from_iter(mappings.iter().map(|it| it.application.get_queries_sql())).join("\n");
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
@@ -122,13 +129,15 @@ impl SchemaGuard {
             .replace(":substitute_ids", &format_id_array(mappings.iter().flat_map(|it| list_substitute_ids(it))))
             .replace(":overload_items", &build_overload_items_sql(connection, &queries_sql).await?)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()))
-            .replace(":definition_items", &String::from_iter(mappings.iter().map(|it| build_definition_items_sql(it))));
+            .replace(":definition_items", &dependencies.build_items_sql(connection).await?);
         let fingerprint_sql = include_str!("fingerprint.sql")
             .replace(":relation_ids", &relation_ids)
             .replace(":full_xid", include_str!("full_xid.sql"))
             .replace(":table_states", &reverts.build_summary_sql())
-            .replace(":role_settings", &build_role_settings_sql())
-            .replace(":fingerprint_items", &items_sql);
+            .replace(":role_settings", &build_role_settings_sql());
+        let values =
+            [(":hidden_rows", dependencies.build_hidden_rows_sql()), (":fingerprint_items", items_sql.clone())];
+        let fingerprint_sql = fill_template(&fingerprint_sql, &values);
         let object_hashes_sql = format!(
             "SELECT coalesce(json_object_agg(object_id, hash), '{{}}') FROM (
                 SELECT object_id, sum(hashtextextended(item, 0))::text AS hash FROM\n{items_sql}
@@ -136,6 +145,9 @@ impl SchemaGuard {
         );
         Ok(Self {
             table_ids,
+            dependencies,
+            hidden_rows_json: None,
+            hidden_row_updates: Vec::new(),
             fingerprint: connection.query_text(&fingerprint_sql).await?,
             fingerprint_sql,
             object_hashes: connection.query_json(&object_hashes_sql).await?,
@@ -149,6 +161,18 @@ impl SchemaGuard {
 
     pub fn get_fingerprint(&self) -> &str {
         &self.fingerprint
+    }
+
+    /// Returns a hash of the visible catalog rows of each dependency, as the guard was read.
+    pub fn list_dependency_revisions(&self) -> DependencyStates {
+        let object_ids = self.dependencies.list_object_ids();
+        self.dependencies
+            .select_states(object_ids.map(|id| (id, self.object_hashes.get(&id).cloned().unwrap_or_default())))
+    }
+
+    /// Returns the results of `hidden_rows.sql` that are new since the last call, the oldest first.
+    pub fn take_hidden_row_updates(&mut self) -> Vec<DependencyStates> {
+        std::mem::take(&mut self.hidden_row_updates)
     }
 
     pub fn has_same_overloads(&self, other: &Self) -> bool {
@@ -169,12 +193,12 @@ impl SchemaGuard {
     }
 
     /// Finds every change of the tables' definitions that was flushed to the WAL before this call: it is either visible,
-    /// or its table is reported as altered.
+    /// or its table or dependency is reported as altered.
     pub async fn check_catalog(&mut self, connection: &mut Connection) -> Result<GuardOutcome> {
         let mut result = self.read_fingerprint(connection).await?;
         let changes = parse_pending_changes(&result)?;
         self.slow_xids.retain(|xid| changes.iter().any(|change| change.xid == *xid));
-        let mut altered_table_ids = BTreeSet::new();
+        let mut check = CatalogCheck::default();
         if !changes.is_empty() {
             // Later transactions commit above the batch, and waiting for them too might never end.
             let undecided_xids = self.wait_for_decision(connection, &changes).await?;
@@ -182,10 +206,9 @@ impl SchemaGuard {
             // A transaction may have altered more between the first read and the batch's last commit.
             let changes = changes.into_iter().chain(parse_pending_changes(&result)?);
             let objects = changes.filter(|change| undecided_xids.contains(&change.xid)).map(|change| change.object_id);
-            altered_table_ids = self.list_tables(objects);
+            self.mark_altered(objects, &mut check);
         }
-        let check =
-            CatalogCheck { snapshot: get_text(&result, 0, 3)?.parse()?, altered_table_ids, ..CatalogCheck::default() };
+        check.snapshot = get_text(&result, 0, 3)?.parse()?;
         Ok(GuardOutcome {
             check,
             has_changed: get_text(&result, 0, 0)? != self.fingerprint,
@@ -219,28 +242,41 @@ impl SchemaGuard {
         }
     }
 
-    fn list_tables(&self, object_ids: impl Iterator<Item = u32>) -> BTreeSet<u32> {
-        object_ids.filter_map(|id| self.table_ids.get(&id)).flatten().copied().collect()
+    fn mark_altered(&self, object_ids: impl Iterator<Item = u32>, check: &mut CatalogCheck) {
+        for id in object_ids {
+            check.altered_table_ids.extend(self.table_ids.get(&id).into_iter().flatten());
+            check.altered_dependency_ids.extend(self.dependencies.find_dependency_id(id));
+        }
     }
 
-    /// Returns the tables whose catalog rows differ from those that the guard was read with.
-    pub async fn list_changed_tables(&self, connection: &mut Connection) -> Result<BTreeSet<u32>> {
+    /// Marks the tables and dependencies as altered whose catalog rows differ from those that the guard was read with.
+    pub async fn mark_changed_objects(&self, connection: &mut Connection, check: &mut CatalogCheck) -> Result<()> {
         let hashes: BTreeMap<u32, String> = connection.query_json(&self.object_hashes_sql).await?;
-        Ok(self.list_tables(self.table_ids.keys().copied().filter(|id| hashes.get(id) != self.object_hashes.get(id))))
+        let object_ids = self.table_ids.keys().copied().chain(self.dependencies.list_object_ids());
+        self.mark_altered(object_ids.filter(|id| hashes.get(id) != self.object_hashes.get(id)), check);
+        Ok(())
     }
 
     /// For a reload: returns the tables that have changed since the guard was read, or may have.
     pub async fn list_suspect_tables(&mut self, connection: &mut Connection) -> Result<BTreeSet<u32>> {
-        let mut ids = self.check_catalog(connection).await?.check.altered_table_ids;
-        ids.extend(self.list_changed_tables(connection).await?);
+        let mut check = self.check_catalog(connection).await?.check;
+        self.mark_changed_objects(connection, &mut check).await?;
+        let mut ids = check.altered_table_ids;
         ids.extend(self.reverts.take_suspects().into_iter().map(|(id, _)| id));
         Ok(ids)
     }
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{INDEX_SCAN_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
-        let duration_us = get_text(&result, 0, 5)?.parse().unwrap_or_default();
+        let duration_us = get_text(&result, 0, 6)?.parse().unwrap_or_default();
         self.budget.record_check(Duration::from_micros(duration_us), Instant::now());
+        let hidden_rows_json = get_text(&result, 0, 5)?;
+        if self.hidden_rows_json.as_ref() != Some(&hidden_rows_json) {
+            let texts: BTreeMap<u32, String> =
+                serde_json::from_str(&hidden_rows_json).map_err(|error| SourceError::Response(error.to_string()))?;
+            self.hidden_row_updates.push(self.dependencies.select_states(texts));
+            self.hidden_rows_json = Some(hidden_rows_json);
+        }
         let states_hash = get_text(&result, 0, 2)?;
         if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;

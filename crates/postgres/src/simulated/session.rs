@@ -13,6 +13,7 @@ use super::copies::{Backfills, TableCopy};
 use super::{ServerConnection, ServerState, SessionEvent};
 use crate::catalog::Catalog;
 use crate::decoder::{Event, Proof};
+use crate::dependencies::DependencyStates;
 use crate::error::{Reload, Result, SourceError};
 use crate::event_reader::EventReader;
 use crate::mapping::Mapping;
@@ -85,6 +86,11 @@ fn create_error(message: &str) -> SourceError {
     SourceError::Response(message.to_owned())
 }
 
+/// The modeled catalog has no definitions and no locks.
+fn create_compiled_sources(current: Arc<Mapping>) -> CompiledSources {
+    CompiledSources { current, target: None, dependency_revisions: DependencyStates::new(), has_met_lock: false }
+}
+
 fn get_slot_name() -> SlotName {
     SlotName::DEFAULT.parse().expect("the default is valid")
 }
@@ -148,7 +154,7 @@ impl Step<'_, '_> {
     fn compile_sources(&self, sources: &Sources) -> CompiledSources {
         let schema = self.ingest.get_deployed_schema();
         let target = sources.target.as_ref().map(|(id, source)| (*id, Ok(self.build_mapping(source, &schema))));
-        CompiledSources { current: self.build_mapping(&sources.current, &schema), target, has_met_lock: false }
+        CompiledSources { target, ..create_compiled_sources(self.build_mapping(&sources.current, &schema)) }
     }
 
     fn resume_or_reload(&mut self, slot_lsn: Option<u64>) -> Result<Phase> {
@@ -254,7 +260,7 @@ impl Step<'_, '_> {
         self.ingest.stage_time(&mapping, self.connection.get_server_state().unix_time_us);
         self.ingest.finish_reload(&mapping, self.get_server(), lsn, TableStates::new());
         self.connection.report_event(SessionEvent::SnapshotDeployed { version: self.ingest.get_version(), lsn });
-        self.start_stream(CompiledSources { current: mapping, target: None, has_met_lock: false }, None)
+        self.start_stream(create_compiled_sources(mapping), None)
     }
 
     fn start_stream(&mut self, sources: CompiledSources, proof: Option<Proof>) -> Result<Phase> {

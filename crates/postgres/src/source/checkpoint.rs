@@ -15,7 +15,7 @@ use crate::error::Reload;
 use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
-use crate::tables::TableIds;
+use crate::tables::{DefinitionHistory, TableIds};
 
 /// The checkpoint remembers this many deleted tables, whose rows a fork would restore.
 const DELETED_TABLE_COUNT_MAX: usize = 256;
@@ -143,6 +143,9 @@ pub(crate) struct Snapshot {
     pub column_checksums: BTreeSet<u64>,
     #[serde(default)]
     pub table_states: TableStates,
+    /// Release 12 omits it, so that every query with a dependency then waits for the next source's first observation.
+    #[serde(default)]
+    pub definition_history: DefinitionHistory,
 }
 
 impl Snapshot {

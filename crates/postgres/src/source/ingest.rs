@@ -31,7 +31,7 @@ use crate::event_reader::EventReader;
 use crate::metrics::SourceMetrics;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
-use crate::tables::{CatalogCheck, PackedChange, RowConverters, Tables};
+use crate::tables::{CatalogCheck, PackedChange, RowConverters, Tables, WaitReasons};
 
 /// The slot cannot pass the anchor, so a marker is requested once this much WAL of other tables has followed it.
 const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
@@ -204,11 +204,20 @@ impl Active {
         self.stream.as_ref().map(|stream| stream.tables.list_waiting_tables()).unwrap_or_default()
     }
 
-    /// Copies the revisions of the session's tables to the checkpoint.
+    /// Returns why queries wait whose tables may be exact, by the name of the query.
+    pub fn list_waiting_queries(&self) -> WaitReasons {
+        self.stream.as_ref().map(|stream| stream.tables.list_waiting_queries()).unwrap_or_default()
+    }
+
+    /// Copies the revisions of the session's tables and definitions to the checkpoint.
     pub fn update_revisions(&mut self) {
         let revisions = self.get_stream_mut().tables.list_revisions();
         self.is_origin_changed |= revisions != self.origin.revisions;
         self.origin.revisions = revisions;
+        if let Some(history) = self.get_stream_mut().tables.take_history_update() {
+            self.get_snapshot_mut().definition_history = history;
+            self.is_origin_changed = true;
+        }
     }
 
     /// Returns whether the writer's newest commit is incomplete.
@@ -341,7 +350,7 @@ impl Ingest<'_> {
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
     pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
         self.active.get_snapshot_mut().catalog_position = Some(WalPosition { timeline: server.timeline, lsn: 0 });
-        let mappings = self.accept_sources(sources);
+        let (mappings, dependency_revisions) = self.accept_sources(sources);
         let snapshot = self.active.get_snapshot_mut();
         if snapshot.publication_id.is_none() {
             snapshot.publication_id = mappings.current.publication.as_ref().map(|publication| publication.id);
@@ -352,10 +361,13 @@ impl Ingest<'_> {
             });
             self.active.origin.revisions = revisions.collect();
         }
+        let history = self.active.get_snapshot_mut().definition_history.clone();
         let (revisions, bytes_max) = (&self.active.origin.revisions, self.config.transaction_bytes_max);
+        let mut tables = Tables::new(self.replica, mappings.clone(), revisions, history, bytes_max);
+        tables.observe_catalog(self.replica, mappings, dependency_revisions);
         self.active.stream = Some(Stream {
             proof,
-            tables: Tables::new(self.replica, mappings, revisions, bytes_max),
+            tables,
             pending_server: Some(server),
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
@@ -643,8 +655,9 @@ impl Ingest<'_> {
         } else {
             0
         };
+        let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
         let tables = &mut self.active.get_stream_mut().tables;
-        tables.prepare_commit(self.replica, &commit, slice_row_count);
+        tables.prepare_commit(self.replica, &commit, head_lsn, slice_row_count);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
             self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
         }
@@ -717,7 +730,9 @@ impl Ingest<'_> {
         let count_streams =
             |it: &WaitingStreams| it.partitions.as_ref().map_or(schema.partition_count as usize, Vec::len);
         let waiting_stream_count: usize = schema.waiting_streams.iter().map(count_streams).sum();
-        tracing::info!(%version, ?waiting_tables, waiting_stream_count, "deploying an application");
+        let waiting_queries = &schema.waiting_queries;
+        tracing::info!(%version, ?waiting_tables, ?waiting_queries, waiting_stream_count, "deploying an application");
+        self.metrics.waiting_queries.set(waiting_queries.len() as i64);
         self.metrics.waiting_tables.set(waiting_tables.len() as i64);
         self.metrics.failed_queries.set(application.list_refused_queries().len() as i64);
         application.list_refused_queries().iter().for_each(|refused| tracing::error!("{refused}"));

@@ -9,10 +9,11 @@ use livejoin_sql::ApplicationSource;
 use super::checkpoint::{StoredTable, TableState};
 use super::deployment::{DeployError, DeployId, Sources};
 use super::ingest::Ingest;
+use crate::dependencies::DependencyStates;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::setup::LOCKED_TABLE_MESSAGE;
-use crate::tables::{CopiedRow, CopySnapshot, Mappings};
+use crate::tables::{CopiedRow, CopySnapshot, Mappings, ObservationGap};
 
 /// The session pauses a copy while the log lacks this many of its rows.
 const PENDING_ROW_COUNT_MAX: usize = 50_000;
@@ -25,6 +26,8 @@ const STREAM_LAG_BYTES_MAX: u64 = 64 << 20;
 pub(crate) struct CompiledSources {
     pub current: Arc<Mapping>,
     pub target: Option<(DeployId, Result<Arc<Mapping>, String>)>,
+    /// Of the visible catalog rows of each dependency of `current` and `target`.
+    pub dependency_revisions: DependencyStates,
     /// Whether a lock hid a generation expression, or kept a query from being tested for overloads. `target` may then be
     /// missing.
     pub has_met_lock: bool,
@@ -75,14 +78,14 @@ impl Ingest<'_> {
     }
 
     /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile or is not admitted.
-    pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> Mappings {
+    pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> (Mappings, DependencyStates) {
         self.active.get_snapshot_mut().advance_catalog_position(sources.current.catalog_lsn);
         let deployment = &mut self.active.deployment;
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
         let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
         let target = target.filter(|it| deployment.admit_target(&it.application, self.replica.get_application()));
-        Mappings { current: sources.current, target }
+        (Mappings { current: sources.current, target }, sources.dependency_revisions)
     }
 
     /// Continues the stream with a newer catalog or other files. Must precede the messages that the catalog covers.
@@ -90,11 +93,21 @@ impl Ingest<'_> {
     /// With `is_refusal_delayed`, a deployed query that no longer compiles waits instead of failing.
     pub fn set_sources(&mut self, sources: CompiledSources, is_refusal_delayed: bool) -> Result<(), Reload> {
         self.active.get_snapshot_mut().check_publication(&sources.current)?;
-        let mappings = self.accept_sources(sources);
+        let (mappings, dependency_revisions) = self.accept_sources(sources);
         let tables = &mut self.active.get_stream_mut().tables;
         tables.is_refusal_delayed = is_refusal_delayed;
-        tables.set_mappings(self.replica, mappings);
+        tables.observe_catalog(self.replica, mappings, dependency_revisions);
         Ok(())
+    }
+
+    /// Takes the result of `hidden_rows.sql`, which was read before `lsn`. Must precede the messages that it covers.
+    pub fn observe_hidden_rows(&mut self, hidden_rows: DependencyStates, lsn: u64) {
+        self.active.get_stream_mut().tables.observe_hidden_rows(hidden_rows, lsn);
+    }
+
+    /// Must precede the messages that were received during `gap`.
+    pub fn observe_gap(&mut self, gap: ObservationGap) {
+        self.active.get_stream_mut().tables.observe_gap(gap);
     }
 
     /// Discards the rows of the table that has `relation_id` in PostgreSQL.

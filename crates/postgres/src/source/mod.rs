@@ -346,6 +346,7 @@ impl Node for Source {
             status["error"] = json!(error);
         }
         status["waiting_tables"] = json!(self.active.as_ref().map(Active::list_waiting_tables).unwrap_or_default());
+        status["waiting_queries"] = json!(self.active.as_ref().map(Active::list_waiting_queries).unwrap_or_default());
         status
     }
 }

@@ -26,7 +26,7 @@ use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
-use crate::tables::CopiedRow;
+use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits};
 
 impl Ingest<'_> {
     /// Forks the log. The caller waits for `is_flushed` before and after.
@@ -241,6 +241,10 @@ impl Ingest<'_> {
             table.set_unreadable_columns(revision.map(|it| it.list_unreadable_columns()).unwrap_or_default());
             table.wait_reason = unreplicated.map(|it| it.describe_missing_rows().to_owned());
         }
+        // The stream's first observation has no predecessor.
+        let queries = mapping.application.list_queries().iter().filter(|it| it.list_dependencies().next().is_some());
+        let reasons = queries.map(|query| (query.name.clone(), UNPROVEN_REASON)).collect();
+        add_query_waits(&mut schema, &mapping.application, reasons);
         self.deploy_application(mapping.compile_application(schema), position);
         let origin = &mut self.active.origin;
         origin.snapshot = Some(Snapshot {
@@ -252,6 +256,7 @@ impl Ingest<'_> {
             publication_id: mapping.publication.as_ref().map(|publication| publication.id),
             column_checksums: Default::default(),
             table_states,
+            definition_history: DefinitionHistory::default(),
         });
         // No fork goes below a snapshot, so none restores the rows of a deleted table.
         origin.stored_tables.retain(|table| table.state != TableState::Deleted);

@@ -14,6 +14,7 @@ mod copy;
 mod large_writes;
 mod layout;
 mod membership;
+mod query_waits;
 mod switch;
 mod writes;
 
@@ -29,8 +30,13 @@ pub(crate) use self::backfill::CopySnapshot;
 pub(crate) use self::converter::{PackedChange, RowConverters};
 pub(crate) use self::copy::CopiedRow;
 use self::copy::{TableCopy, prefetch_changes};
+use self::query_waits::QueryWaits;
+pub(crate) use self::query_waits::{
+    DefinitionHistory, OBSERVATION_INTERVAL_MAX, ObservationGap, UNPROVEN_REASON, WaitReasons, add_query_waits,
+};
 pub(crate) use self::switch::TableIds;
 use crate::decoder::{Change, Commit, TransactionId};
+use crate::dependencies::{DependencyId, DependencyStates};
 use crate::event_trigger::parse_reports;
 use crate::mapping::{Mapping, TableMapping};
 use crate::revision::TableRevision;
@@ -52,6 +58,10 @@ pub(crate) struct CatalogCheck {
     pub snapshot: XidSnapshot,
     /// PostgreSQL's ids of the tables that a transaction has altered which may have committed without being visible.
     pub altered_table_ids: BTreeSet<u32>,
+    /// The same for the dependencies of the queries.
+    pub altered_dependency_ids: BTreeSet<DependencyId>,
+    /// The queries that a lock has kept from being tested for overloads.
+    pub untested_query_names: BTreeSet<String>,
     /// The transactions that commit in the batch, and whose delivered changes include rolled-back ones.
     pub unreported_rollback_xids: BTreeSet<u32>,
     /// Those, and the transactions that may have such changes at another commit of the batch.
@@ -70,6 +80,7 @@ pub(crate) struct Tables {
     routes: FxHashMap<u32, Vec<usize>>,
     relation_columns: FxHashMap<u32, Vec<ColumnInfo>>,
     check: CatalogCheck,
+    query_waits: QueryWaits,
     transactions: DeliveredTransactions,
     /// Why a table has no live copy, by its name.
     discard_causes: BTreeMap<String, String>,
@@ -98,26 +109,28 @@ impl Mappings {
 }
 
 impl Tables {
-    /// `revisions` describes the tables of the deployed application whose rows are exact.
+    /// `revisions` describes the tables of the deployed application whose rows are exact. `observe_catalog` must follow.
     pub fn new(
-        replica: &mut WriterReplica,
+        replica: &WriterReplica,
         mappings: Mappings,
         revisions: &BTreeMap<TableId, Arc<TableRevision>>,
+        history: DefinitionHistory,
         transaction_bytes_max: usize,
     ) -> Self {
-        let deployed = replica.get_application().expect("a stream follows a snapshot").get_schema().clone();
+        let deployed = replica.get_application().expect("a stream follows a snapshot");
         let create_copy = |mapping: &Arc<TableMapping>| {
-            let table = deployed.find_table(&mapping.table.name)?;
+            let table = deployed.get_schema().find_table(&mapping.table.name)?;
             let mut copy = TableCopy::new(table.id, mapping.clone(), TableRevision::clone(revisions.get(&table.id)?));
             copy.original_id = table.original_id;
             Some(copy)
         };
-        let mut tables = Self {
+        Self {
             copies: mappings.current.tables.iter().filter_map(create_copy).collect(),
             mappings: mappings.clone(),
             routes: FxHashMap::default(),
             relation_columns: FxHashMap::default(),
             check: CatalogCheck::default(),
+            query_waits: QueryWaits::new(history, deployed, mappings.current.catalog_lsn),
             transactions: DeliveredTransactions::default(),
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
@@ -125,9 +138,7 @@ impl Tables {
             is_refusal_delayed: !mappings.current.list_refused_names().is_empty(),
             transaction_bytes_max,
             arena: Bump::new(),
-        };
-        tables.set_mappings(replica, mappings);
-        tables
+        }
     }
 
     /// Frees the copies whose rows in the replica differ from those in the log, and returns their ids.
@@ -143,7 +154,9 @@ impl Tables {
     pub fn needs_commit(&self) -> bool {
         let is_behind_catalog =
             |copy: &TableCopy| copy.has_unreported_partition() || copy.revision.collation_change_lsn.is_some();
-        self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || is_behind_catalog(copy))
+        self.is_deploy_due
+            || self.query_waits.needs_commit()
+            || self.copies.iter().any(|copy| copy.needs_commit() || is_behind_catalog(copy))
     }
 
     pub fn is_ineffective(&self, xid: u32) -> bool {
@@ -229,8 +242,31 @@ impl Tables {
         }
     }
 
-    /// Continues with a newer catalog or other applications, and keeps the copies that are exact under them.
-    pub fn set_mappings(&mut self, replica: &mut WriterReplica, mappings: Mappings) {
+    /// Continues with a newer catalog, in which the queries' dependencies have `dependency_revisions`.
+    pub fn observe_catalog(
+        &mut self,
+        replica: &mut WriterReplica,
+        mappings: Mappings,
+        dependency_revisions: DependencyStates,
+    ) {
+        self.query_waits.observe_catalog(&mappings, dependency_revisions);
+        self.set_mappings(replica, mappings);
+    }
+
+    pub fn observe_hidden_rows(&mut self, hidden_rows: DependencyStates, lsn: u64) {
+        self.is_deploy_due |= self.query_waits.observe_hidden_rows(&self.mappings, hidden_rows, lsn);
+    }
+
+    pub fn observe_gap(&mut self, gap: ObservationGap) {
+        self.query_waits.observe_gap(gap);
+    }
+
+    pub fn take_history_update(&mut self) -> Option<DefinitionHistory> {
+        self.query_waits.take_update()
+    }
+
+    /// Keeps the copies that are exact under `mappings`.
+    fn set_mappings(&mut self, replica: &mut WriterReplica, mappings: Mappings) {
         self.mappings = mappings;
         // The mapping of a staged copy depends on whether the live one is kept.
         for is_live in [true, false] {
@@ -243,34 +279,8 @@ impl Tables {
             self.update_copies(replica, |copy, _| by_id.get(&copy.id).map_or(Ok(()), |it| copy.set_mapping(it)));
         }
         self.remove_copies(replica, |tables, copy| !copy.is_live && tables.find_copy_cause(&copy.mapping).is_none());
-        self.delay_changed_queries(replica);
         self.is_deploy_due = true;
         self.rebuild_routes();
-    }
-
-    /// Makes each deployed query that the catalog has given another meaning wait until the stream has reached that catalog.
-    fn delay_changed_queries(&mut self, replica: &WriterReplica) {
-        let current = self.mappings.current.clone();
-        let queries_sql = current.application.get_queries_sql();
-        let Some(deployed) = replica.get_application().filter(|it| it.get_queries_sql() == queries_sql) else { return };
-        for query in current.application.list_queries() {
-            if !deployed.get_query(&query.name).is_ok_and(|old| old.fingerprint != query.fingerprint) {
-                continue;
-            }
-            let used_columns = query.list_used_columns();
-            let tables = current.tables.iter().filter(|mapping| used_columns.contains_key(&mapping.table.id));
-            let names = Vec::from_iter(tables.map(|mapping| mapping.table.name.as_str()));
-            // One waiting table is enough, and a new copy is newer than the catalog.
-            let is_waiting = |name: &&str| {
-                self.find_copy(name, true)
-                    .is_none_or(|it| it.revision.collation_change_lsn >= Some(current.catalog_lsn))
-            };
-            if !names.iter().any(is_waiting)
-                && let Some(copy) = self.copies.iter_mut().find(|it| it.is_live && names.contains(&it.get_name()))
-            {
-                Arc::make_mut(&mut copy.revision).collation_change_lsn = Some(current.catalog_lsn);
-            }
-        }
     }
 
     /// Abandons the pending deploy.
@@ -286,7 +296,9 @@ impl Tables {
     }
 
     pub fn apply_check(&mut self, replica: &mut WriterReplica, check: CatalogCheck) {
-        self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids;
+        self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids
+            || check.altered_dependency_ids != self.check.altered_dependency_ids
+            || check.untested_query_names != self.check.untested_query_names;
         self.transactions.committed_xids.retain(|&xid| !check.snapshot.has_ended(xid));
         for &xid in &check.ineffective_xids {
             self.abort_transaction(replica, TransactionId { xid, subtransaction_xid: xid });
@@ -413,7 +425,15 @@ impl Tables {
     }
 
     /// Must precede the deploy before `commit`, which also gets up to `slice_row_count` unapplied writes of each table.
-    pub fn prepare_commit(&mut self, replica: &mut WriterReplica, commit: &Commit, slice_row_count: usize) {
+    /// The log is at `head_lsn`.
+    pub fn prepare_commit(
+        &mut self,
+        replica: &mut WriterReplica,
+        commit: &Commit,
+        head_lsn: u64,
+        slice_row_count: usize,
+    ) {
+        self.is_deploy_due |= self.query_waits.prepare_commit(&self.mappings, commit, head_lsn);
         let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
         let (xid, mut has_changed) = (commit.transaction_id, false);
         if self.check.unreported_rollback_xids.contains(&xid) {

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
-use livejoin_sql::{Application, RequiredRoutings};
+use livejoin_sql::{Application, Query, RequiredRoutings};
 use livejoin_writer::WriterReplica;
 
 use super::copy::TableCopy;
-use super::{CopiedRow, CopySnapshot, Mappings, Tables};
+use super::query_waits::has_query_waits;
+use super::{CopiedRow, CopySnapshot, Mappings, Tables, WaitReasons, add_query_waits};
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
 
@@ -186,7 +187,8 @@ impl Tables {
             Some(copy) => self.can_switch_to(copy),
             None => self.find_copy_cause(mapping).is_none() || self.is_left_waiting(mapping),
         };
-        if self.mappings.target.as_ref().is_some_and(|target| !target.tables.iter().all(is_ready)) {
+        let is_unproven = self.query_waits.is_target_unproven();
+        if self.mappings.target.as_ref().is_some_and(|target| is_unproven || !target.tables.iter().all(is_ready)) {
             return false;
         }
         self.make_copies_live(replica, |_| true);
@@ -285,21 +287,39 @@ impl Tables {
             ..Schema::clone(deployed_schema)
         };
         let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();
-        if self.is_refusal_delayed && has_same_queries {
-            schema = self.suspend_refused_queries(deployed, &old_schema, schema);
+        add_query_waits(&mut schema, &current.application, self.list_waiting_queries());
+        let broken_names = if has_same_queries { self.list_broken_queries(deployed) } else { Vec::new() };
+        if !broken_names.is_empty() && !has_query_waits(&schema) {
+            let schema = self.suspend_changed_queries(deployed, &old_schema, &schema);
+            return (schema != old_schema).then(|| current.compile_application(schema));
         }
-        (schema != old_schema || !has_same_queries).then(|| current.compile_application(schema))
+        let reasons = broken_names.into_iter().map(|name| (name, "a migration has changed what it reads"));
+        add_query_waits(&mut schema, &current.application, reasons.collect());
+        let changed = (schema != old_schema || !has_same_queries).then(|| current.compile_application(schema));
+        self.query_waits.set_deployed_application(changed.as_ref().unwrap_or(deployed));
+        changed
     }
 
-    /// Returns `schema`, unless it refuses a query of `deployed`. Otherwise returns `old_schema`, in which the tables of those
-    /// queries wait, as do those that differ in `schema`.
-    fn suspend_refused_queries(&self, deployed: &Application, old_schema: &Schema, schema: Schema) -> Schema {
-        let refusals = self.mappings.current.application.list_refused_queries();
-        let queries = refusals.iter().filter_map(|refused| deployed.get_query(&refused.name).ok());
+    /// Returns the queries that do not compile, and that wait for a further transaction of their migration.
+    fn list_broken_queries(&self, deployed: &Application) -> Vec<String> {
+        let is_served = |name: &String| {
+            deployed.get_query(name).is_ok() || deployed.get_schema().waiting_queries.contains_key(name)
+        };
+        let refused_names = self.mappings.current.list_refused_names().into_iter();
+        refused_names.filter(|name| self.is_refusal_delayed && is_served(name)).collect()
+    }
+
+    /// Below cluster version 13, only a query that compiles can wait. Returns `old_schema`, in which the tables wait that differ
+    /// in `schema`, or whose queries are refused, have changed or wait.
+    fn suspend_changed_queries(&self, deployed: &Application, old_schema: &Schema, schema: &Schema) -> Schema {
+        let (application, wait_reasons) = (&self.mappings.current.application, self.list_waiting_queries());
+        let has_changed = |query: &&Arc<Query>| {
+            application.get_query_by_fingerprint(query.fingerprint).is_none()
+                || wait_reasons.contains_key(&query.name)
+                || schema.definitions != old_schema.definitions && query.list_dependencies().next().is_some()
+        };
+        let queries = deployed.list_queries().iter().filter(has_changed);
         let read_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
-        if read_ids.is_empty() {
-            return schema;
-        }
         let used_ids: BTreeSet<TableId> =
             deployed.list_queries().iter().flat_map(|query| query.list_used_columns().into_keys()).collect();
         let mut kept_schema = old_schema.clone();
@@ -323,6 +343,10 @@ impl Tables {
         copy.find_table_wait_reason()
             .or(collation_reason)
             .or(is_altered.then_some("an open transaction has altered it"))
+    }
+
+    pub fn list_waiting_queries(&self) -> WaitReasons {
+        self.query_waits.list_wait_reasons(&self.mappings.current.application, &self.check)
     }
 
     /// Returns why queries wait, by the name of the table.

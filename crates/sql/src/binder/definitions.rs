@@ -3,7 +3,9 @@
 //! A policy becomes a condition of the table's own block. An error is raised only for a row that passes every condition, so
 //! no expression of the query can report a value of a hidden row.
 
-use livejoin_data::{ObjectName, Policy, Restriction, ViewDefinition};
+use std::collections::BTreeSet;
+
+use livejoin_data::{Dependency, ObjectName, Policy, Restriction, ViewDefinition};
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, TokenWithSpan};
@@ -42,6 +44,8 @@ pub(super) struct Inlining<'a> {
     /// The descriptions of the definitions that enclose the current construct, each with its reading role.
     open_definitions: Vec<(String, Option<&'a str>)>,
     definition_count: usize,
+    /// See [`crate::Query::dependencies`].
+    pub dependencies: BTreeSet<Dependency>,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
 }
@@ -118,6 +122,10 @@ impl<'a> Binder<'a> {
         run_with_syntax_stack(tokens, || bind(self, parse_tokens(tokens, parse)?))
     }
 
+    pub(super) fn record_dependency(&mut self, dependency: Dependency) {
+        self.inlining.dependencies.insert(dependency);
+    }
+
     /// Returns `parts` with the schema that the search path of the enclosing function selects, if it has one.
     pub(super) fn qualify_relation(&self, parts: Vec<String>) -> Vec<String> {
         let (Some(path), [name]) = (&self.inlining.context.search_path, &parts[..]) else { return parts };
@@ -131,6 +139,7 @@ impl<'a> Binder<'a> {
     pub(super) fn bind_view(&mut self, view: &'a ViewDefinition, relation_name: String) -> Result<BoundFrom> {
         let ViewDefinition { name, column_names, query, owner } = view;
         self.record_definition((column_names, query));
+        self.record_dependency(Dependency::Relation(name.get_schema_name().to_owned(), name.name.clone()));
         let current_role = self.inlining.context.current_role;
         let context = Context { current_role, view_owner: owner.as_deref(), ..Context::default() };
         let query = self.inline_definition(format!("view \"{}\"", name.key), context, |binder| {
@@ -155,6 +164,10 @@ impl<'a> Binder<'a> {
     /// Applies the policies and privileges of the reading role to `from`, which has all rows of `relation`.
     pub(super) fn apply_restriction(&mut self, relation: &ObjectName, from: &mut BoundFrom) -> Result<()> {
         let role = self.inlining.context.get_reading_role();
+        if let Some(role) = role {
+            self.record_dependency(Dependency::Role(role.to_owned()));
+            self.record_dependency(Dependency::Relation(relation.get_schema_name().to_owned(), relation.name.clone()));
+        }
         let restriction = role.and_then(|role| self.schema.definitions.find_restriction(role, relation));
         let Some(Restriction { role, readable_columns, policies, lacks_schema_usage, .. }) = restriction else {
             return Ok(());

@@ -1,6 +1,6 @@
 //! Inlines the calls of user-defined SQL functions.
 
-use livejoin_data::{FunctionDefinition, resolve_case};
+use livejoin_data::{Dependency, FunctionDefinition, resolve_case};
 use sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SelectItem, SetExpr, TableFactor,
 };
@@ -117,6 +117,13 @@ impl<'a> Binder<'a> {
             arguments: Some(call.arguments.clone()),
         };
         self.record_definition(FunctionDefinition { denied_roles: Vec::new(), owner: None, ..function.clone() });
+        self.record_dependency(Dependency::Function(
+            function.name.get_schema_name().to_owned(),
+            function.name.name.clone(),
+        ));
+        if let Some(role) = self.inlining.context.current_role {
+            self.record_dependency(Dependency::Role(role.to_owned()));
+        }
         let type_names = Vec::from_iter(function.parameters.iter().map(|parameter| parameter.type_name.as_str()));
         self.inline_definition(format!("function {name}({})", type_names.join(", ")), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| bind(binder, &query);

@@ -38,8 +38,8 @@ use std::fmt::Display;
 use std::ops::RangeFrom;
 
 use livejoin_data::{
-    Collation, DataType, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
-    find_common_type, resolve_default,
+    Collation, DataType, Dependency, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value,
+    coerce_implicitly, find_common_type, resolve_default,
 };
 use sqlparser::ast;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
@@ -88,6 +88,8 @@ pub(crate) struct BoundStatement {
     pub rounded_comparison_count: usize,
     /// What each name has resolved to, in the order of binding.
     pub trace: Vec<Resolution>,
+    /// See [`crate::Query::dependencies`].
+    pub dependencies: BTreeSet<Dependency>,
     /// By the name of each parameter that holds a part of the token.
     pub token_projections: BTreeMap<String, TokenProjection>,
 }
@@ -175,6 +177,7 @@ fn bind_syntax_tree(
     Ok(BoundStatement {
         token_projections: projections.map(|(name, (_, projection))| (name[1..].to_owned(), projection)).collect(),
         trace: binder.trace,
+        dependencies: binder.inlining.dependencies,
         variables: binder.variables,
         block: query.block,
         columns,
