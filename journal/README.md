@@ -93,6 +93,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 
 ## Speed
 
+- [Where the time goes at full size](full-size.md)
 - [The load generator and its checker](benchmark.md)
 - [The baseline](baseline.md)
 - [The benchmark's variants, and the released build under them](skew-baseline.md)
