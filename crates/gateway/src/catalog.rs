@@ -8,7 +8,7 @@ use livejoin_data::{PartitionId, Schema, Table, WaitingStreams};
 use livejoin_progress::{PositionGaps, Version};
 use livejoin_protocol::change::ColumnNames;
 use livejoin_protocol::client::{Column, Params, StaleCause, Staleness, error_code};
-use livejoin_sql::{Application, JsonObject, Query};
+use livejoin_sql::{Application, JsonObject, MUTATION_QUERY_NAME, Query};
 
 use crate::ClientError;
 use crate::output::append_json;
@@ -38,6 +38,8 @@ pub(crate) struct PreparedQuery {
     pub description_hash: u64,
     /// The claim that selects the query's partition, if one does.
     pub confining_claim: Option<String>,
+    /// Whether privileges and policies apply to the query.
+    pub has_subscriber_role: bool,
     /// Present if the query waits, or it or its guard reads a waiting table.
     pub table_wait: Option<Staleness>,
 }
@@ -218,6 +220,7 @@ fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
         is_ordered: query.is_ordered(),
         description_hash: xxhash_rust::xxh3::xxh3_64(&description_json),
         description_json,
+        has_subscriber_role: schema.definitions.subscriber.is_some() && query.name != MUTATION_QUERY_NAME,
         confining_claim: query.find_confining_claim().map(str::to_owned),
         table_wait: find_table_wait(query, schema).or_else(|| find_query_wait(&query.name, schema)),
     }

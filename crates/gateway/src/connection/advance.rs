@@ -208,7 +208,7 @@ impl Connection {
         }
         // If every view has failed, there is no frontier and no result.
         if range.upper != VERSION_MAX
-            && group.subscriptions.iter().any(Subscription::has_guard)
+            && group.subscriptions.iter().any(Subscription::is_access_controlled)
             && services.is_guard_outdated(version)
         {
             return Ok(self.raise_guard_version(services, group_index, range.upper.min(active.upper))?);

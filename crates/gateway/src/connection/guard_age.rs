@@ -2,7 +2,8 @@
 //!
 //! While replication is stopped, a guard still returns the row that the upstream has deleted. So a guarded subscription
 //! gets its first result only at a version that is less than `GUARD_AGE_MAX` behind, and waits for one. Active
-//! subscriptions continue: they receive only versions at which their guard held.
+//! subscriptions continue: they receive only versions at which their guard held. The privileges and policies of a subscriber
+//! role count as a guard.
 
 use std::time::Duration;
 
@@ -41,7 +42,8 @@ impl Connection {
         if !self.accepts_suspension || group.suspension.is_some() {
             return Ok(false);
         }
-        let subscriptions = group.subscriptions.extract_if(.., |subscription| subscription.has_guard()).collect();
+        let subscriptions =
+            group.subscriptions.extract_if(.., |subscription| subscription.is_access_controlled()).collect();
         self.suspend_subscriptions(services, subscriptions, services.find_stale_cause());
         Ok(true)
     }
@@ -59,7 +61,7 @@ impl Connection {
     }
 
     fn list_guarded_cursors(&self) -> impl Iterator<Item = CursorId> {
-        self.active_subscriptions.iter().filter(|it| it.has_guard()).flat_map(Subscription::list_cursors)
+        self.active_subscriptions.iter().filter(|it| it.is_access_controlled()).flat_map(Subscription::list_cursors)
     }
 }
 
@@ -70,7 +72,8 @@ impl Services {
 
     fn create_outdated_guard_error(&self) -> ClientError {
         let cause = self.find_stale_cause().get_description();
-        let message = format!("the guard of the query may be over {GUARD_AGE_MAX:?} behind the database: {cause}");
+        let message =
+            format!("the permissions of the query may be over {GUARD_AGE_MAX:?} behind the database: {cause}");
         ClientError::new(error_code::UNAVAILABLE, message)
     }
 }

@@ -179,8 +179,8 @@ impl Subscription {
         self.is_active
     }
 
-    pub fn has_guard(&self) -> bool {
-        !self.guards.is_empty()
+    pub fn is_access_controlled(&self) -> bool {
+        !self.guards.is_empty() || self.query.has_subscriber_role
     }
 
     pub fn get_table_wait(&self) -> Option<&Staleness> {

@@ -130,6 +130,23 @@ fn hide_a_query_failure_from_a_client_that_has_lost_access() {
 }
 
 #[test]
+fn grant_no_new_access_by_policies_while_replication_is_stopped() {
+    let mut cluster = Cluster::start();
+    cluster.log.add_subscriber_role();
+    let connected = cluster.add_client(&[("items", 0)]);
+    cluster.upstream = UpstreamScenario::State(UpstreamState::Disconnected);
+    cluster.run_for_ms(25_000);
+    assert!(cluster.run_query("items", 0).is_ok());
+    cluster.run_for_ms(6000);
+    let client = cluster.add_client(&[("items", 0)]);
+    assert_eq!(cluster.run_query("items", 0).unwrap_err().code, "unavailable");
+    assert_eq!(cluster.clients[client].version, None);
+    cluster.upstream = UpstreamScenario::Reached;
+    cluster.run_for_ms(1500);
+    [connected, client].into_iter().for_each(|client| cluster.assert_current(client));
+}
+
+#[test]
 fn grant_no_new_access_while_replication_is_stopped() {
     let mut cluster = start_with_member();
     cluster.commit_rows(Table::Members, 1, &[(1, [0, 0])]);

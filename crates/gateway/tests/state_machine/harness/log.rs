@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use livejoin_data::{Datum, Routing, Schema};
+use livejoin_data::{Datum, Routing, Schema, Subscriber};
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::change::{ChangeWriter, RowKey};
 use livejoin_protocol::view::{Handle, ResultChange};
@@ -128,6 +128,18 @@ impl Log {
             schema.next_table_id.0 += 1;
         }
         assert!(!schema.routings.is_empty());
+        self.append_record(|record| {
+            record.application = Rc::new(application.replace_schema(schema));
+            record.context_index = context_index;
+        })
+    }
+
+    /// Deploys the same queries with a role for row level security.
+    pub fn add_subscriber_role(&mut self) -> Version {
+        let (application, context_index) = (self.get_head().application.clone(), self.records.len());
+        let mut schema = Schema::clone(application.get_schema());
+        let subscriber = Subscriber { role: "authenticated".to_owned(), setting_claims: BTreeMap::new() };
+        std::sync::Arc::make_mut(&mut schema.definitions).subscriber = Some(subscriber);
         self.append_record(|record| {
             record.application = Rc::new(application.replace_schema(schema));
             record.context_index = context_index;
