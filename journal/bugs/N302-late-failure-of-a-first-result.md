@@ -23,3 +23,6 @@ connection's own version: the waits of two groups then added up to 3 s.
 **Still open.** With suspension, a third failure that takes over 1.5 s can follow a later update. While its inputs change, a failure is known only for the
 version at which the evaluation began. So it can be in order only if the other subscriptions wait, which suspension rules out, or if it is never reported.
 The expected failure is `report_a_slowly_repeated_failure_before_a_later_update`.
+
+Reporting that last failure as `unavailable` would be true, and clients would retry. It was rejected: a query that always fails slowly, which is the common case, would never get
+its own code on a busy connection, and would be evaluated for ever. A further attempt only moves the case, since the gateway cannot tell the two apart.

@@ -1,0 +1,14 @@
+# WRONG3: rows of `livejoin.mutations` vanished
+
+**Found by** two independent models, which tested the core and the operator's tools.
+
+**Symptom.** After a deploy of another partition count, or a restore, recent mutations had no row.
+
+**Cause.** A row was written once, to the partition of that time, and backups omitted its streams.
+
+**Fix.** Before such a deploy the writer copies the rows to their new partitions, one bucket of 2 s per commit, and the rest in the commit that precedes the deploy. No view reads
+a copy until then, so the query need not wait, and a cluster of mixed versions stays exact. The system row lists all partitions, and expiry deletes each. Backups include the streams.
+
+**Rejected.** A fixed count for that table: a log that starts with one partition would keep all clients on one pair of engines.
+
+**Tests.** `keep_the_rows_of_mutations_when_the_partition_count_changes`, `list_the_mutations_from_before_a_change_of_the_partition_count` and `restore_the_rows_of_mutations`.
