@@ -214,6 +214,23 @@ impl Bindings {
         self.scopes[scope].bindings.iter().map(|binding| binding.row_count as usize).collect()
     }
 
+    /// As `list_row_counts`, with the rows that aggregates do not store.
+    pub fn list_evaluated_row_counts(&self, scope: ScopeId) -> Vec<usize> {
+        let bindings = self.scopes[scope].bindings.iter();
+        bindings.map(|it| (it.row_count as usize).saturating_add_signed(it.uncounted_row_count)).collect()
+    }
+
+    /// Frees the capacity of all scopes but the root. They must have no binding.
+    pub fn free_inner_scopes(&mut self) {
+        for scope in &mut self.scopes[ROOT_SCOPE + 1..] {
+            assert_eq!(scope.slots.get_used_count(), 0, "a binding outlives the state of the views that demand it");
+            *scope = Scope::default();
+        }
+        self.unreferenced = Vec::new();
+        self.unsettled_pages.clear();
+        self.stop_metering();
+    }
+
     pub fn get_row_count(&self, scope: ScopeId, slot: Slot) -> usize {
         self.scopes[scope].bindings[slot as usize].row_count as usize
     }

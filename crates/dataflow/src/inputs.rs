@@ -253,9 +253,8 @@ impl Inputs {
 
     pub fn finish_merge(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
-        let residency =
-            self.ensure_arrangement(input, resources).and_then(|it| resources.arrangements[it].residency.as_mut());
-        residency.expect("only a stored input is merged").finish_merge();
+        let arrangement = self.ensure_arrangement(input, resources).expect("the input is loaded");
+        resources.arrangements[arrangement].finish_merge();
     }
 
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
@@ -380,8 +379,12 @@ impl Inputs {
         }
     }
 
+    pub fn has_discarded_rows(&self) -> bool {
+        !self.discarded_rows.is_empty()
+    }
+
     pub fn has_background_work(&self) -> bool {
-        !self.unindexed_inputs.is_empty() || !self.discarded_rows.is_empty()
+        !self.unindexed_inputs.is_empty() || self.has_discarded_rows()
     }
 
     pub fn get_layout(&self, input: InputId) -> Arc<Layout> {

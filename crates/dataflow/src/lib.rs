@@ -45,7 +45,10 @@ mod tests;
 mod tuple;
 mod view;
 
-pub use dataflow::{Dataflow, LaneSize, PastPlans, PastView, PendingPlan, Statistics, WorkSample};
+pub use dataflow::{
+    Dataflow, Hydration, HydrationId, HydrationState, LaneSize, PastPlans, PastView, PendingPlan, Statistics, ViewSize,
+    WorkSample,
+};
 pub use delta::{Delta, IndexedKey, RowKey};
 pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;

@@ -12,6 +12,7 @@ use livejoin_progress::Version;
 
 use crate::Limits;
 use crate::arrangement::{IndexDefinition, IndexKey, Layout};
+use crate::collections::{NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
@@ -133,6 +134,8 @@ pub struct ReadRequest {
     pub(crate) is_counted: bool,
     /// Identifies the base.
     pub(crate) generation: u64,
+    /// The instance that requested the first start, which is charged for the response.
+    pub(crate) instance: Slot,
 }
 
 impl ReadRequest {
@@ -147,6 +150,7 @@ impl ReadRequest {
             index_number: 0,
             is_counted: false,
             generation: 0,
+            instance: NO_SLOT,
         }
     }
 }

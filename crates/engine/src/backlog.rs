@@ -16,6 +16,8 @@ use crate::record_parts::PartReader;
 
 /// A record is sliced if it has more than this many bytes per row of a slice.
 const BYTES_PER_ROW: usize = 64;
+/// See [`Backlog::is_filling`].
+const FILLING_DIVISOR: usize = 2;
 
 /// A record's version, and that of the log's preceding record.
 #[derive(Clone, Copy)]
@@ -71,6 +73,11 @@ impl Backlog {
 
     pub fn is_full(&self) -> bool {
         self.queued_bytes > self.queued_bytes_max
+    }
+
+    /// Returns whether the inputs with large records should pause, so that the records in flight do not fill the backlog.
+    pub fn is_filling(&self) -> bool {
+        self.queued_bytes > self.queued_bytes_max / FILLING_DIVISOR
     }
 
     pub fn has_records(&self, input: InputId) -> bool {

@@ -19,7 +19,7 @@ use livejoin_store::{HistoryPart, Store};
 use crate::availability::AvailabilityReporter;
 use crate::backlog::VersionRange;
 use crate::bases::{Bases, StorageConfig};
-use crate::fetches::{FetchContext, Fetches};
+use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::memory::MemoryState;
@@ -138,7 +138,12 @@ impl Engine {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));
                 for fetch in fetches {
-                    self.fetches.add_fetch(&mut self.gateways, link, fetch, now);
+                    if self.fetches.has_room(&fetch, &self.config.memory_pool) {
+                        self.fetches.add_fetch(&mut self.gateways, link, fetch, now);
+                    } else {
+                        let version = self.reader.get_committed_frontier().get_complete_version();
+                        refuse_fetch(&mut self.gateways, link, &fetch, version);
+                    }
                 }
             }
             ViewRequest::Close(views) => {
@@ -349,6 +354,7 @@ impl Engine {
     /// Removes a bounded number of closed subscribers, and returns when to call again.
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
+        self.releases.is_memory_short = !self.config.memory_pool.has_room(Priority::Cache);
         for (id, subscriber) in self.gateways.closed_subscribers.drain(..) {
             replica.set_subscriber_state(id, subscriber, SubscriberState::Closed);
             self.releases.retain_subscriber(id, subscriber, now);
@@ -382,8 +388,9 @@ impl Engine {
         // A gateway that lacks the report would open the standbys again.
         if self.availability.report.refuses_standbys
             && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
+            && replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX)
         {
-            replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX);
+            self.memory.reclamation.cancel();
         }
     }
 
@@ -409,6 +416,10 @@ impl Engine {
             if self.update_lag.is_behind_log() { committed } else { replica.find_overdue_version(now) };
         replica.dataflow.set_overdue_version(overdue_version);
         let history_bytes_max = self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max);
+        let history_bytes_max = replica
+            .bases
+            .as_ref()
+            .map_or(history_bytes_max, |it| it.limit_history_bytes(&replica.dataflow, history_bytes_max));
         replica.advance_standbys(committed, history_bytes_max, now);
         let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT, environment.get_time());
         self.fetches.are_updates_behind = is_behind;
@@ -420,7 +431,7 @@ impl Engine {
             metrics,
             memory_pool: &self.config.memory_pool,
         });
-        let step_deadline = (has_plan_work || has_fetch_work || replica.backlog.has_work()).then_some(now);
+        let step_deadline = (has_plan_work || has_fetch_work || replica.can_apply_backlog()).then_some(now);
         replica.compact_history(now, committed, history_bytes_max);
         replica.dataflow.is_congested = is_behind || self.fetches.has_unstarted_backlog();
         if self.fetches.has_backlog() {
@@ -524,9 +535,9 @@ impl Node for Engine {
         }
         self.review_capacity(now);
         let release_deadline = self.release_views(now);
-        self.reclaim_memory(now);
+        let memory_deadline = self.review_memory(now);
         self.exchange_reads(environment);
-        if let Some(replica) = self.replica.as_mut().filter(|replica| replica.backlog.has_work()) {
+        if let Some(replica) = self.replica.as_mut().filter(|replica| replica.can_apply_backlog()) {
             replica.apply_backlog_slice(&mut self.reader);
             self.apply_reader_events(environment);
         }
@@ -569,7 +580,8 @@ impl Node for Engine {
             self.gauges_due_at = Some(now + GAUGE_INTERVAL);
             self.update_gauges(now);
         }
-        [release_deadline, replica_deadline, read_deadline, publish_deadline, self.get_fetch_deadline(environment)]
+        let fetch_deadline = self.get_fetch_deadline(environment);
+        [release_deadline, memory_deadline, replica_deadline, read_deadline, publish_deadline, fetch_deadline]
             .into_iter()
             .flatten()
             .fold(reader_deadline, Instant::min)

@@ -349,11 +349,27 @@ impl Gateways {
         links.flat_map(|(&link, gateway)| gateway.views.keys().map(move |&view| Subscriber { link, view })).collect()
     }
 
-    pub fn iter_standbys(&self) -> impl Iterator<Item = (livejoin_dataflow::ViewId, Subscriber)> {
+    /// Yields the subscribers whose view exists in the dataflow.
+    pub fn iter_created_views(&self) -> impl Iterator<Item = (livejoin_dataflow::ViewId, Subscriber)> {
         self.links.iter().flat_map(|(&link, gateway)| {
-            let standbys = gateway.views.iter().filter(|(_, link_view)| link_view.is_standby);
-            standbys.filter_map(move |(&view, link_view)| Some((link_view.view?, Subscriber { link, view })))
+            let views = gateway.views.iter();
+            views.filter_map(move |(&view, link_view)| Some((link_view.view?, Subscriber { link, view })))
         })
+    }
+
+    /// Counts those whose fetch is answered.
+    pub fn count_standbys(&self) -> usize {
+        let link_views = self.links.values().flat_map(|link| link.views.values());
+        link_views.filter(|link_view| link_view.is_standby && link_view.view.is_some()).count()
+    }
+
+    /// Ends a view on one link. It stays in the dataflow for the fetches that follow.
+    pub fn end_retained_view(&mut self, subscriber: Subscriber, cause: EndCause) {
+        let view = self.close_view(subscriber);
+        self.closed_subscribers.extend(view.map(|view| (view, subscriber)));
+        if let Some(link) = self.links.get_mut(&subscriber.link) {
+            link.add_event(ViewEvent::Ended { view: subscriber.view, cause });
+        }
     }
 
     pub fn count_subscribers(&self) -> usize {

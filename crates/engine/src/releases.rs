@@ -12,14 +12,17 @@ use livejoin_dataflow::ViewId;
 use crate::gateways::Subscriber;
 
 const RETENTION_DURATION: Duration = Duration::from_secs(10);
+/// Replaces the above while caches have no room in the memory pool.
+const SHORT_RETENTION_DURATION: Duration = Duration::from_millis(400);
 /// Beyond this many closed subscribers per `RATE_INTERVAL`, further ones are retained. Peak churn is about 130.
 const IMMEDIATE_COUNT_MAX: usize = 512;
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Releases {
+    pub is_memory_short: bool,
     immediate: VecDeque<(ViewId, Subscriber)>,
-    /// In the order of their release times.
+    /// With the times at which they closed, in that order.
     retained: VecDeque<(Instant, ViewId, Subscriber)>,
     interval_end: Option<Instant>,
     interval_close_count: usize,
@@ -43,17 +46,24 @@ impl Releases {
     }
 
     pub fn retain_subscriber(&mut self, view: ViewId, subscriber: Subscriber, now: Instant) {
-        self.retained.push_back((now + RETENTION_DURATION, view, subscriber));
+        self.retained.push_back((now, view, subscriber));
     }
 
     pub fn pop_due_subscriber(&mut self, now: Instant) -> Option<(ViewId, Subscriber)> {
+        let duration = self.get_retention_duration();
         self.immediate.pop_front().or_else(|| {
-            self.retained.pop_front_if(|(time, ..)| *time <= now).map(|(_, view, subscriber)| (view, subscriber))
+            let (_, view, subscriber) = self.retained.pop_front_if(|(time, ..)| *time + duration <= now)?;
+            Some((view, subscriber))
         })
     }
 
+    fn get_retention_duration(&self) -> Duration {
+        if self.is_memory_short { SHORT_RETENTION_DURATION } else { RETENTION_DURATION }
+    }
+
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        if self.immediate.is_empty() { self.retained.front().map(|(time, ..)| *time) } else { Some(now) }
+        let retention_end = self.retained.front().map(|(time, ..)| *time + self.get_retention_duration());
+        if self.immediate.is_empty() { retention_end } else { Some(now) }
     }
 }
 

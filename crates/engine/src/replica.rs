@@ -291,13 +291,13 @@ impl EngineReplica {
     ) {
         self.replacements.add_record(input, range, parts);
         if let Some(bases) = &mut self.bases {
-            bases.limit_changes(&self.dataflow, reader, input, parts.iter().map(Bytes::len).sum());
+            bases.limit_changes(&self.dataflow, &self.backlog, reader, input, parts.iter().map(Bytes::len).sum());
             if bases.try_keep_record(&self.dataflow, input, range, parts, now) {
                 return;
             }
         }
         if self.backlog.try_queue(input, range, parts) {
-            while self.backlog.is_full() && self.backlog.has_work() {
+            while self.backlog.is_full() && self.can_apply_backlog() {
                 self.apply_backlog_slice(reader);
             }
             if let Some(input) = self.backlog.is_full().then(|| self.backlog.find_largest_queue()).flatten() {
@@ -316,6 +316,10 @@ impl EngineReplica {
         if let Err(error) = result {
             self.report_violation(reader, input, &error);
         }
+    }
+
+    pub fn can_apply_backlog(&self) -> bool {
+        self.backlog.has_work() && !self.bases.as_ref().is_some_and(|bases| bases.is_awaiting_sweep(&self.dataflow))
     }
 
     /// This may reload an input, so the reader's events must be applied before the dataflow runs again.

@@ -26,12 +26,18 @@ use crate::{Engine, EngineConfig, EngineMetrics, StorageConfig};
 /// A subdirectory, so that a log server whose environment names the same directory keeps its files.
 const STORE_DIRECTORY_NAME: &str = "rows";
 
+/// With its index entries. It converts a share of the pool into the rejected rows that a search keeps in memory.
+const TYPICAL_ROW_BYTES: usize = 512;
+
 /// Up to 8 threads of the store each take about 4 times the bytes that they sort.
 const SORT_MEMORY_FACTOR: usize = 8 * 4;
 
 /// While a deploy reloads inputs, resident memory exceeds the live bytes by about this much, even with a small budget: each
 /// thread has its own pages, and freed memory returns late (journal/bugs/N780-reload-beside-large-views.md).
 const MEMORY_OVERHEAD_BYTES: usize = 384 << 20;
+
+/// Below this budget, `MEMORY_OVERHEAD_BYTES` exceed the share that the pool leaves anyway.
+const SMALL_BUDGET_BYTES_MAX: usize = 1280 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct EngineOptions {
@@ -69,12 +75,20 @@ pub struct EngineOptions {
     pub node: NodeOptions,
 }
 
+impl EngineOptions {
+    /// Returns whether the allocator should favor resident memory over speed. `run_engine` reports an unreadable budget.
+    pub fn has_small_budget(&self) -> bool {
+        self.memory.read_budget_bytes().is_ok_and(|bytes| bytes < SMALL_BUDGET_BYTES_MAX)
+    }
+}
+
 pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let (mut registry, metrics) = (Registry::default(), EngineMetrics::default());
     metrics.register(&mut registry);
     let memory_pool = options.memory.create_pool(MEMORY_OVERHEAD_BYTES)?;
     let buffer_bytes_max = memory_pool.limit_buffer_bytes(usize::MAX);
     let limit_bytes = |size: ByteSize| buffer_bytes_max.min(size.as_u64() as usize);
+    let dense_read_work_max = Limits::default().dense_read_work_max.min(buffer_bytes_max / TYPICAL_ROW_BYTES);
     let config = EngineConfig {
         name: options.node.name.clone(),
         log_servers: options.node.log_servers.clone(),
@@ -82,7 +96,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
         history_bytes_max: limit_bytes(options.history_bytes_max),
         standby_interval: STANDBY_INTERVAL,
         pending_bytes_max: limit_bytes(options.pending_bytes_max),
-        limits: Limits::default(),
+        limits: Limits { dense_read_work_max, ..Limits::default() },
         memory_pool,
         storage: StorageConfig { cache_bytes: options.cache_bytes.as_u64() as usize, ..StorageConfig::default() },
     };

@@ -55,14 +55,17 @@ impl EngineReplica {
         }
     }
 
-    /// Drops up to `count_max` standbys. One whose view the engine also serves costs nothing, and stays.
-    pub fn drop_standbys(&mut self, gateways: &mut Gateways, releases: &mut Releases, count_max: usize) {
-        let standbys = gateways.iter_standbys().filter(|(id, _)| self.views.is_view_standby(*id));
-        for (id, subscriber) in Vec::from_iter(standbys.take(count_max)) {
+    /// Drops up to `count_max` standbys, with or without a result, and returns whether it had any. One whose view the engine
+    /// also serves costs nothing, and stays.
+    pub fn drop_standbys(&mut self, gateways: &mut Gateways, releases: &mut Releases, count_max: usize) -> bool {
+        let standbys = gateways.iter_created_views().filter(|(id, _)| self.views.is_view_standby(*id));
+        let standbys = Vec::from_iter(standbys.take(count_max));
+        for &(id, subscriber) in &standbys {
             releases.release_subscriber(id, subscriber);
             end_subscription(gateways, subscriber, EndCause::Overloaded);
             self.metrics.dropped_standbys.inc();
         }
+        !standbys.is_empty()
     }
 
     pub fn add_promotions(
@@ -119,9 +122,7 @@ impl EngineReplica {
         let replay = recent_events.and_then(|events| create_replay(promotion, &events, self.dataflow.get_checksum(id)));
         let Some(events) = replay else {
             self.metrics.refused_promotions.inc();
-            end_subscription(gateways, subscriber, EndCause::Invalidated);
-            // The view stays in the dataflow for the fetch that follows.
-            gateways.closed_subscribers.push((id, subscriber));
+            gateways.end_retained_view(subscriber, EndCause::Invalidated);
             return true;
         };
         self.metrics.promotions.inc();

@@ -96,7 +96,7 @@ impl Engine {
             "row_count": statistics.row_count,
             "arrangement_bytes": statistics.arrangement_bytes,
             "view_count": replica.views.get_view_count(),
-            "standby_count": self.gateways.iter_standbys().count(),
+            "standby_count": self.gateways.count_standbys(),
             "gateway_count": self.gateways.links.len(),
             "queries": replica.views.queries.values().filter(|state| is_reported(state)).map(describe_query).collect::<Vec<_>>(),
             "tenant_costs": tenant_costs.collect::<Vec<_>>(),

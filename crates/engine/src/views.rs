@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use livejoin_cluster::Priority;
 use livejoin_data::PartitionId;
 use livejoin_dataflow::{Delta, PlanId, ViewError, ViewId};
 use livejoin_progress::Version;
@@ -34,6 +35,8 @@ struct View {
     is_hydrated: bool,
     /// Whether all subscribers that are not closed are standbys. It keeps its value while all are closed.
     is_standby: bool,
+    /// Whether a resume has opened it.
+    is_resumed: bool,
     subscribers: SmallVec<[(Subscriber, SubscriberState); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
     past_checksum: Option<(Version, u64)>,
@@ -163,7 +166,7 @@ impl Views {
     }
 
     /// `set_subscriber_state` must follow.
-    pub fn add_subscriber(&mut self, id: ViewId, plan: PlanId, subscriber: Subscriber) {
+    pub fn add_subscriber(&mut self, id: ViewId, plan: PlanId, subscriber: Subscriber, is_resume: bool) {
         if self.views.len() <= id.0 as usize {
             self.views.resize_with(id.0 as usize + 1, || None);
         }
@@ -177,15 +180,24 @@ impl Views {
             partition,
             is_hydrated: false,
             is_standby: false,
+            is_resumed: false,
             subscribers: SmallVec::new(),
             past_checksum: None,
             event_chain: EventChain::default(),
             partial_change: None,
         };
-        self.views[id.0 as usize]
-            .get_or_insert_with(create_view)
-            .subscribers
-            .push((subscriber, SubscriberState::Closed));
+        let view = self.views[id.0 as usize].get_or_insert_with(create_view);
+        view.is_resumed |= is_resume;
+        view.subscribers.push((subscriber, SubscriberState::Closed));
+    }
+
+    /// Returns the priority up to whose share of the memory pool the view is hydrated.
+    pub fn get_view_priority(&self, id: ViewId) -> Priority {
+        match self.views[id.0 as usize].as_ref() {
+            Some(view) if view.is_standby => Priority::Cache,
+            Some(view) if view.is_resumed => Priority::Resume,
+            _ => Priority::FirstResult,
+        }
     }
 
     pub fn record_hydration(&mut self, id: ViewId, version: Version) {

@@ -43,12 +43,15 @@ fn main() -> ExitCode {
         }
     };
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let is_small_engine =
+        matches!(&arguments.command, commands::Command::Engine(options) if options.has_small_budget());
     match arguments.command {
         commands::Command::Primary(_) => livejoin_allocator::retain_freed_memory(None),
         commands::Command::Log(_) => {
             livejoin_allocator::retain_freed_memory(Some(LOG_PURGE_DELAY));
             livejoin_allocator::retain_huge_pages();
         }
+        commands::Command::Engine(_) if is_small_engine => livejoin_allocator::minimize_resident_memory(),
         commands::Command::Engine(_) => livejoin_allocator::retain_huge_pages(),
         _ => {}
     }
@@ -57,7 +60,7 @@ fn main() -> ExitCode {
     let result = arguments.logging.install_subscriber(node_name.map(String::as_str)).and_then(|()| {
         raise_descriptor_limit();
         #[cfg(target_os = "linux")]
-        if node_name.is_some() {
+        if node_name.is_some() && !is_small_engine {
             livejoin_allocator::start_prefault_thread()?;
         }
         livejoin_runtime::block_on_local(commands::run_command(arguments.command, &arguments.logging))

@@ -46,7 +46,7 @@ const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 const RETRY_COUNT_MAX: usize = 1024;
 /// The retry interval is at least this long per missing part. A retry takes about 1 µs, so they take a fixed share of the thread.
 const RETRY_DELAY_PER_PART: Duration = Duration::from_micros(20);
-/// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
+/// Parts that arrive before their record beyond this limit, or beyond `pending_bytes_max`, are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
 const NAMED_PART_COUNT_MIN: usize = 4096;
@@ -165,7 +165,7 @@ impl LogReader {
             self.match_part(id, &part.changes, was_fetched);
         } else if self.parts.early.contains_key(&id) {
             self.metrics.duplicate_parts.inc();
-        } else if self.parts.early_bytes < EARLY_BYTES_MAX {
+        } else if self.parts.early_bytes < EARLY_BYTES_MAX.min(self.config.pending_bytes_max) {
             self.parts.early_bytes += part.changes.len();
             self.parts.early.insert(id, part.changes);
         } else {

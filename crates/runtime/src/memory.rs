@@ -16,13 +16,13 @@ pub struct MemoryOptions {
 impl MemoryOptions {
     /// See [`MemoryPool::create_with_overhead`].
     pub fn create_pool(self, overhead_bytes: usize) -> anyhow::Result<MemoryPool> {
+        let budget_bytes = self.read_budget_bytes()?;
+        Ok(MemoryPool::create_with_overhead(budget_bytes, overhead_bytes, livejoin_allocator::get_allocated_bytes))
+    }
+
+    pub fn read_budget_bytes(self) -> anyhow::Result<usize> {
         let bytes = self.memory_bytes_max.map_or_else(read_memory_limit, |size| Ok(size.as_u64()))?;
-        let bytes = limit_budget(bytes, getrlimit(Resource::Data).current);
-        Ok(MemoryPool::create_with_overhead(
-            usize::try_from(bytes)?,
-            overhead_bytes,
-            livejoin_allocator::get_allocated_bytes,
-        ))
+        Ok(usize::try_from(limit_budget(bytes, getrlimit(Resource::Data).current))?)
     }
 }
 

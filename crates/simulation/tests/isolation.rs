@@ -142,6 +142,22 @@ fn answer_a_result_of_many_small_rows_while_large_results_are_unsent() {
 }
 
 #[test]
+fn refuse_a_resume_at_the_memory_budget_within_five_seconds() {
+    let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let first = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
+    let answer = wait_for_message(&mut simulation, first);
+    let _reservations = simulation.cluster.exhaust_engine_memory(Priority::Resume);
+    let resume = json!({"handle": answer["results"][0]["handle"], "version": answer["version"]});
+    let request = json!({"id": 0, "query": "board", "params": {"team_id": 1}, "resume": resume});
+    let (start, client) = (simulation.get_time(), open_subscriptions(&mut simulation, 1, vec![request]));
+    let error = wait_for_message(&mut simulation, client);
+    assert_eq!((&error["id"], &error["code"]), (&json!(0), &json!("unavailable")), "{error}");
+    assert!(simulation.get_time() - start <= Duration::from_secs(5));
+}
+
+#[test]
 fn queue_and_then_refuse_new_views_at_the_memory_budget() {
     let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
     let mut simulation = Simulation::new(config, 1);

@@ -30,7 +30,7 @@ const RUNNING_JOBS_TARGET: usize = 64;
 /// The reads that are not urgent and start in one poll.
 const STARTED_READS_MAX: usize = 512;
 /// The rows of a key end after the one that exceeds it, and a response ends after such a key.
-const RESPONSE_BYTES_TARGET: usize = 128 << 10;
+pub(crate) const RESPONSE_BYTES_TARGET: usize = 128 << 10;
 /// The entries that one poll reads from cached blocks itself, and the number of them that a seek in one layer counts as.
 const IMMEDIATE_ENTRIES_MAX: usize = 4096;
 const ENTRIES_PER_SEEK: usize = 8;
@@ -61,6 +61,10 @@ pub(crate) struct ReadQueue {
     /// The other reads that can start, oldest first.
     ordinary: VecDeque<Read>,
     running_job_count: usize,
+    /// The reads in those jobs.
+    running_read_count: usize,
+    /// While this many reads are running, only urgent ones start. `None` sets no limit.
+    pub running_read_count_max: Option<usize>,
     /// One batch per job that has not started, the urgent ones first. A job takes the first when it starts.
     batches: Arc<Mutex<VecDeque<Vec<Seek>>>>,
     /// Reads that wait for a load, for an index or for the retry of a write.
@@ -78,17 +82,23 @@ impl ReadQueue {
     pub fn take_startable_reads(&mut self) -> Vec<Read> {
         let mut reads = std::mem::take(&mut self.urgent);
         if self.has_startable_reads() {
-            reads.extend(self.ordinary.drain(..self.ordinary.len().min(STARTED_READS_MAX)));
+            let read_count = self.ordinary.len().min(STARTED_READS_MAX).min(self.count_free_reads());
+            reads.extend(self.ordinary.drain(..read_count));
         }
         reads
     }
 
     pub fn has_startable_reads(&self) -> bool {
-        !self.ordinary.is_empty() && self.running_job_count < RUNNING_JOBS_TARGET
+        !self.ordinary.is_empty() && self.running_job_count < RUNNING_JOBS_TARGET && self.count_free_reads() > 0
     }
 
-    pub fn finish_job(&mut self) {
+    fn count_free_reads(&self) -> usize {
+        self.running_read_count_max.map_or(usize::MAX, |count_max| count_max.saturating_sub(self.running_read_count))
+    }
+
+    pub fn finish_job(&mut self, read_count: usize) {
         self.running_job_count -= 1;
+        self.running_read_count -= read_count;
     }
 
     pub fn suspend_read(&mut self, read: Read) {
@@ -148,6 +158,7 @@ impl ReadQueue {
 
     fn submit_batch(&mut self, batch: Vec<Seek>, jobs: &Jobs) {
         self.running_job_count += 1;
+        self.running_read_count += batch.len();
         let is_urgent = |batch: &Vec<Seek>| batch[0].read.request.is_urgent;
         let mut queue = self.batches.lock().expect("no holder panics");
         let index = if is_urgent(&batch) { queue.partition_point(is_urgent) } else { queue.len() };

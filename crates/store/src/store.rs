@@ -22,7 +22,7 @@ use crate::load::Loads;
 use crate::manifest::{ManifestWriter, Recovery};
 use crate::merge::find_compaction_start;
 use crate::merge_queue::MergeQueue;
-use crate::read::{CompletedRead, Read, ReadQueue};
+use crate::read::{CompletedRead, RESPONSE_BYTES_TARGET, Read, ReadQueue};
 use crate::{BaseHandle, BaseVersion, StoreConfig, StoreError};
 
 pub enum StoreEvent {
@@ -233,6 +233,11 @@ impl Store {
         self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
     }
 
+    /// Starts only as many reads at a time as have responses of about `bytes_max`, but at least one, and every urgent one.
+    pub fn limit_response_bytes(&mut self, bytes_max: usize) {
+        self.reads.running_read_count_max = Some((bytes_max / RESPONSE_BYTES_TARGET).max(1));
+    }
+
     /// Returns the size of the newest base of `input`, with its indexes.
     pub fn get_disk_bytes(&self, input: InputId) -> u64 {
         let layers = self.catalog.find_layers(input).into_iter().flat_map(|layers| layers.iter());
@@ -391,7 +396,7 @@ impl Store {
                 return self.update_memory_metric();
             }
             Completion::Reads(reads) => {
-                self.reads.finish_job();
+                self.reads.finish_job(reads.len());
                 reads.into_iter().for_each(|read| self.handle_read(read, now));
                 return self.update_memory_metric();
             }

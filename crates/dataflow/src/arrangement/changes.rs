@@ -91,7 +91,9 @@ impl ChangeBatch {
                 continue;
             }
             let has_row = slot.is_some() || new.is_some();
+            let overhead_bytes = arrangement.estimate_row_overhead_bytes();
             if let Some(residency) = &mut arrangement.residency {
+                residency.charge_change(overhead_bytes, new.as_ref().map_or(0, StoredRow::get_allocated_bytes));
                 let cursor = arrangement.history.get_end();
                 residency.changed_keys.ensure_value(hash, ChangedKey::new(cursor, is_unresolved)).last_update = cursor;
                 if !has_row {

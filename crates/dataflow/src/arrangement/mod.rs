@@ -49,6 +49,11 @@ use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocato
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
+/// A row's slot, its entry in the primary index, and that among the changed keys.
+const ROW_OVERHEAD_BYTES: usize = 64;
+/// The entry of a row of a large key in one index.
+const INDEX_ENTRY_BYTES: usize = 96;
+
 pub(crate) struct Arrangement {
     /// The layout at the start of the load. Only its columns are fixed; indexes follow the application.
     layout: Arc<Layout>,
@@ -115,12 +120,26 @@ impl Arrangement {
 
     pub fn into_rows(mut self) -> Vec<Option<StoredRow>> {
         self.set_row_bytes(0);
-        self.residency.iter_mut().for_each(|residency| _ = residency.take_unmerged_parts());
+        if let Some(residency) = &mut self.residency {
+            residency.take_unmerged_parts();
+            residency.set_change_overhead_bytes(0);
+        }
         self.rows
     }
 
     pub fn get_row_count(&self) -> usize {
         self.slots.get_used_count()
+    }
+
+    /// Returns the most memory that a changed row typically occupies besides its values.
+    #[inline]
+    pub fn estimate_row_overhead_bytes(&self) -> usize {
+        ROW_OVERHEAD_BYTES + INDEX_ENTRY_BYTES * self.indexes.len()
+    }
+
+    /// As `get_allocated_bytes`, in constant time, and without unused capacity.
+    pub fn estimate_used_bytes(&self) -> usize {
+        self.row_bytes + self.get_row_count() * self.estimate_row_overhead_bytes()
     }
 
     /// Returns the bytes of the newest rows and their indexes.

@@ -26,6 +26,11 @@ impl Arrangement {
     /// that a large key with pages is cut to them, since some page of it is always recent.
     pub fn release_key(&mut self, KeyId { index_number, hash, is_counted }: KeyId, ranges: Vec<PositionRange>) {
         let Some(Some(index)) = self.indexes.get_mut(index_number) else { return };
+        // No operator watches a key that takes several responses before it has them all.
+        let is_being_read = self.residency.as_ref().is_some_and(|it| it.has_unanswered_requests());
+        if is_being_read && ranges.is_empty() && index.filled_keys.is_partial(hash) {
+            return;
+        }
         let is_recent = index.get_keys_mut(is_counted).take_recent_read(hash);
         let is_large = index.filled_keys.is_partial(hash) || index.large_keys.contains_key(&(hash as u32));
         let is_released = match ranges.is_empty() {
@@ -70,11 +75,13 @@ impl Arrangement {
         true
     }
 
-    /// Rebuilds the containers if they have become mostly empty, unless that would be a long step.
+    /// Rebuilds the containers if they have become mostly empty. Large ones must be emptier, which keeps this step about as
+    /// short as the last growth of the primary index.
     fn compact_slots_if_sparse(&mut self, hasher: &KeyedHasher, buffer: &mut Vec<u8>, fuel: &mut usize) {
         const MOVED_ROWS_MAX: usize = 1 << 14;
+        const LARGE_SPARSITY_MIN: usize = 16;
         let row_count = self.get_row_count();
-        if row_count >= self.rows.len() / 3 || row_count > MOVED_ROWS_MAX {
+        if row_count >= self.rows.len() / 3 || row_count > MOVED_ROWS_MAX.max(self.rows.len() / LARGE_SPARSITY_MIN) {
             return;
         }
         let rows = std::mem::take(&mut self.rows);

@@ -55,6 +55,14 @@ pub(crate) struct SharedResidency {
     pub requests: RefCell<Vec<ReadRequest>>,
     /// Set while a circuit runs a hydration.
     pub is_hydrating: Cell<bool>,
+    /// The instance that has started a run most recently.
+    pub running_instance: Cell<Slot>,
+    /// The sum of their `Residency::change_overhead_bytes`.
+    pub change_overhead_bytes: Cell<usize>,
+    /// The estimated memory of all changes so far. It never decreases.
+    pub applied_bytes: Cell<usize>,
+    /// The keys that have been filled without adding a row. It never decreases.
+    pub empty_key_count: Cell<usize>,
     /// The sum of the bytes of their newest rows in memory.
     pub row_bytes: Cell<usize>,
     /// The sum of the bytes of their unmerged changes.
@@ -76,6 +84,8 @@ pub(crate) struct Residency {
     unmerged_parts: Vec<Vec<u8>>,
     unmerged_bytes: usize,
     merged_end: Cursor,
+    /// The estimated memory, besides the rows, that the changes since the base occupy until they are merged.
+    change_overhead_bytes: usize,
     pub shared: Rc<SharedResidency>,
     pub(super) unanswered: FxHashSet<RequestKey>,
     pub(super) sparse_reads: SparseReads,
@@ -99,6 +109,7 @@ impl Residency {
             unmerged_parts: Vec::new(),
             unmerged_bytes: 0,
             merged_end: 0,
+            change_overhead_bytes: 0,
             shared,
             unanswered: FxHashSet::default(),
             sparse_reads: SparseReads::default(),
@@ -131,6 +142,18 @@ impl Residency {
     #[inline]
     pub(super) fn has_changed(&self, primary_hash: KeyHash) -> bool {
         self.changed_keys.find_value(primary_hash).is_some()
+    }
+
+    #[inline]
+    pub(super) fn charge_change(&mut self, overhead_bytes: usize, row_bytes: usize) {
+        self.set_change_overhead_bytes(self.change_overhead_bytes + overhead_bytes);
+        self.shared.applied_bytes.update(|bytes| bytes + overhead_bytes + row_bytes);
+    }
+
+    #[inline]
+    pub(super) fn set_change_overhead_bytes(&mut self, bytes: usize) {
+        let previous_bytes = std::mem::replace(&mut self.change_overhead_bytes, bytes);
+        self.shared.change_overhead_bytes.update(|total| total - previous_bytes + bytes);
     }
 
     pub(super) fn record_unresolved_delete(&mut self, cursor: Cursor, primary_key: &[u8]) {
@@ -170,14 +193,6 @@ impl Residency {
         self.shared.unmerged_bytes.update(|bytes| bytes - unmerged_bytes);
         std::mem::take(&mut self.unmerged_parts)
     }
-
-    /// Forgets the changes that the last `start_merge` returned. Answers from the previous base no longer count.
-    pub fn finish_merge(&mut self) {
-        self.generation = create_generation();
-        self.changed_keys.retain_values(|key| key.last_update >= self.merged_end);
-        self.unanswered.clear();
-        self.sparse_reads.discard_reads();
-    }
 }
 
 /// A part of one key that an operator is about to read.
@@ -215,6 +230,7 @@ impl Arrangement {
         let is_filled = filled_keys.record_read(hash) && !filled_keys.is_partial(hash);
         if !is_filled && residency.is_complete {
             filled_keys.insert_range(hash, PositionRange::WHOLE_KEY);
+            residency.shared.empty_key_count.update(|count| count + 1);
         }
         is_filled || residency.is_complete
     }
@@ -242,6 +258,7 @@ impl Arrangement {
         let is_filled = filled_keys.record_read(hash) && !filled_keys.is_partial(hash);
         if is_filled || is_complete || self.are_rows_in_memory(index_number, key, hash) {
             self.get_index_mut(index_number).get_keys_mut(is_counted).insert_range(hash, PositionRange::WHOLE_KEY);
+            self.residency.as_ref()?.shared.empty_key_count.update(|count| count + 1);
             return Some(PositionRange::WHOLE_KEY);
         }
         let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
@@ -267,6 +284,7 @@ impl Arrangement {
                     index_number,
                     is_counted,
                     generation: residency.generation,
+                    instance: residency.shared.running_instance.get(),
                 }),
             }
         }
@@ -300,6 +318,8 @@ impl Arrangement {
         let mut ranges: Vec<_> = response.iter_ranges().collect();
         ranges.retain(|range| !residency.sparse_reads.accept_rows(get_request_key(range.start_index), *range));
         (0..hashes.len()).for_each(|index| residency.sparse_reads.cancel_request(get_request_key(index)));
+        let empty_key_count = ranges.iter().filter(|range| range.rows.is_empty()).count();
+        residency.shared.empty_key_count.update(|count| count + empty_key_count);
 
         let is_narrow = |range: &RangeRows<'_>| {
             request.is_counted && request.starts[range.start_index].position.is_empty() && range.next_position.is_none()
@@ -361,6 +381,17 @@ impl Arrangement {
             last_change_position: self.history.get_oldest_position(),
             is_record_partial: !self.history.find_updates(version).is_empty(),
         })
+    }
+
+    /// Forgets the changes that the last `start_merge` returned. Answers from the previous base no longer count.
+    pub fn finish_merge(&mut self) {
+        let overhead_bytes = self.estimate_row_overhead_bytes();
+        let residency = self.residency.as_mut().expect("only a stored input is merged");
+        residency.generation = create_generation();
+        residency.changed_keys.retain_values(|key| key.last_update >= residency.merged_end);
+        residency.unanswered.clear();
+        residency.sparse_reads.discard_reads();
+        residency.set_change_overhead_bytes((self.history.get_end() - residency.merged_end) as usize * overhead_bytes);
     }
 
     pub(super) fn get_primary_key(&self, cursor: Cursor) -> &[u8] {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Circuit;
 use crate::ViewError;
-use crate::bindings::{ROOT_SCOPE, ScopeId};
+use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
 use crate::program::StepKind;
 
@@ -78,6 +78,7 @@ impl Circuit {
         let (row_count, limit) =
             (self.bindings.get_total_row_count(), self.program.output.limits.intermediate_rows_max);
         self.checked_row_count = self.checked_row_count.min(row_count);
+        self.peak_row_count = self.peak_row_count.max(row_count);
         row_count > limit && row_count > self.checked_row_count + limit / 4
     }
 
@@ -87,15 +88,25 @@ impl Circuit {
         self.checked_row_count = self.bindings.get_total_row_count();
         let limit = self.program.output.limits.intermediate_rows_max;
         let queued_demand = self.list_queued_demand();
-        let upper_bounds = self.estimate_view_sizes(&queued_demand);
+        let upper_bounds = self.estimate_view_sizes(&queued_demand, Bindings::list_row_counts);
         let candidates = (0..upper_bounds.len() as Slot).filter(|&view| upper_bounds[view as usize] > limit);
         let oversized_views = candidates.filter(|&view| self.compute_view_size(view, &queued_demand) > limit);
         oversized_views.map(|view| (view, ViewError::TooManyIntermediateRows { limit })).collect()
     }
 
+    /// Returns, by root binding, about the number of rows that a new evaluation of the view would process.
+    #[cold]
+    pub fn estimate_view_row_counts(&self) -> Vec<usize> {
+        self.estimate_view_sizes(&self.list_queued_demand(), Bindings::list_evaluated_row_counts)
+    }
+
     /// Takes linear time, but counts a binding once per path to it.
-    fn estimate_view_sizes(&self, queued_demand: &QueuedDemand) -> Vec<usize> {
-        let mut sizes: Vec<_> = (0..=self.joins.len()).map(|scope| self.bindings.list_row_counts(scope)).collect();
+    fn estimate_view_sizes(
+        &self,
+        queued_demand: &QueuedDemand,
+        list_row_counts: impl Fn(&Bindings, ScopeId) -> Vec<usize>,
+    ) -> Vec<usize> {
+        let mut sizes: Vec<_> = (0..=self.joins.len()).map(|scope| list_row_counts(&self.bindings, scope)).collect();
         for (join_index, join) in self.joins.iter().enumerate().rev() {
             let right_sizes = sizes.pop().expect("each join has a scope");
             for (size, binding) in sizes[join.scope].iter_mut().zip(0..) {

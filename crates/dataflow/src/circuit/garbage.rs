@@ -10,6 +10,9 @@ use crate::operator::join::Join;
 use crate::operator::view_result::ViewResult;
 use crate::program::StepKind;
 
+/// A circuit is sparse once its rows have fallen by this factor.
+const SPARSITY_MIN: usize = 4;
+
 /// What is left to free, besides the bindings without references.
 #[derive(Default)]
 pub(super) struct Garbage {
@@ -30,6 +33,29 @@ impl Circuit {
     /// Returns whether freeing all state at once could delay other instances.
     pub fn is_large(&self) -> bool {
         self.bindings.get_total_row_count() > self.program.output.limits.shared_work_max
+    }
+
+    /// Returns whether the operators have capacity for a slice or more, and for several times their rows.
+    #[inline]
+    pub fn is_sparse(&self) -> bool {
+        self.peak_row_count > self.chunk_length
+            && self.bindings.get_evaluated_row_count() < self.peak_row_count / SPARSITY_MIN
+    }
+
+    pub fn get_peak_row_count(&self) -> usize {
+        self.peak_row_count
+    }
+
+    /// Replaces the operators with new ones, which have no capacity. No view may have operator state. `require_time` must follow.
+    #[cold]
+    pub fn replace_operators(&mut self, resources: &mut Resources) {
+        let arrangements = Vec::from_iter(self.inputs.iter().map(|input| input.arrangement));
+        let watcher = self.inputs.iter().find_map(|input| input.watcher);
+        Self { scans: self.scans, delta_joins: self.delta_joins, joins: self.joins, operators: self.operators, .. } =
+            Self::new(self.program.clone(), &arrangements, watcher, resources);
+        self.bindings.free_inner_scopes();
+        self.peak_row_count = 0;
+        self.forget_time();
     }
 
     /// Returns the root binding of a new view. It has no state, even if an ended view had the same `parameters`.

@@ -131,6 +131,8 @@ pub(crate) struct Circuit {
     has_large_queues: bool,
     /// The lowest total row count since views were last checked against their limit.
     checked_row_count: usize,
+    /// The highest total row count since the operators were created. They keep the capacity for it.
+    peak_row_count: usize,
     /// The root bindings that exceeded the row limit within the running record.
     pub restarts: ViewRestarts,
     /// The work since `acquire_queues`.
@@ -179,6 +181,7 @@ impl Circuit {
             has_queued_work: false,
             has_large_queues: false,
             checked_row_count: 0,
+            peak_row_count: 0,
             restarts: ViewRestarts::default(),
             task_work: 0,
             garbage: None,

@@ -13,6 +13,7 @@ use livejoin_sql::Application;
 use rustc_hash::FxHashMap;
 
 use super::Dataflow;
+use super::memory::OPERATOR_ROW_BYTES;
 use crate::arrangement::{Arrangement, Layout, Residency, SharedResidency, SharedRows};
 use crate::circuit::Circuit;
 use crate::collections::Slot;
@@ -21,9 +22,6 @@ use crate::inputs::merge_layouts;
 use crate::instance::Instance;
 use crate::program::{InputKind, Program, SharedOrders, compile_program};
 use crate::{DataflowError, Evaluation, PlanId, ReadRequest, ReadResponse, StoredLayout, Tenant};
-
-/// The estimated size of the index entries and operator state for one row.
-const ROW_OVERHEAD_BYTES: usize = 128;
 
 /// The plans of an application that is not the current one.
 pub struct PastPlans {
@@ -132,7 +130,7 @@ impl Dataflow {
     /// Returns the approximate memory of a running evaluation, and 0 for any other.
     pub fn estimate_evaluation_bytes(&self, evaluation: &Evaluation) -> usize {
         let Some(slot) = evaluation.find_instance() else { return 0 };
-        self.instances[slot].circuit.bindings.get_total_row_count() * ROW_OVERHEAD_BYTES + evaluation.get_copied_bytes()
+        self.instances[slot].circuit.bindings.get_total_row_count() * OPERATOR_ROW_BYTES + evaluation.get_copied_bytes()
     }
 
     fn find_past_program(&self, view: PastView<'_>) -> Result<Rc<Program>, DataflowError> {

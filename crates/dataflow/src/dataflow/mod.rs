@@ -2,6 +2,8 @@
 
 mod costs;
 mod evaluations;
+mod hydrations;
+mod memory;
 mod standbys;
 mod steps;
 mod stored_inputs;
@@ -20,7 +22,11 @@ use slab::Slab;
 use self::costs::WorkSampler;
 pub use self::costs::{LaneSize, WorkSample};
 pub use self::evaluations::{PastPlans, PastView};
+use self::hydrations::Hydrations;
+pub use self::hydrations::{Hydration, HydrationId, HydrationState};
+pub use self::memory::ViewSize;
 use crate::arrangement::RecordId;
+use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
 use crate::collections::Slot;
 use crate::eviction::Evictor;
@@ -33,9 +39,6 @@ use crate::operator::view_result::ViewResult;
 use crate::program::{Program, SharedOrders, compile_program};
 use crate::scheduler::Scheduler;
 use crate::{DataflowError, Delta, Lane, Limits, PlanId, Tenant, ViewId};
-
-/// A large lane has this many times `Limits::shared_work_max` rows: by default tens of MiB.
-const LARGE_LANE_FACTOR: usize = 16;
 
 /// An instance whose results may be behind the frontiers of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,8 @@ pub struct Statistics {
     pub view_count: usize,
     /// The rows that the scans and joins of all instances yield.
     pub intermediate_row_count: usize,
+    /// The rows for which their operators have capacity.
+    pub row_capacity: usize,
 }
 
 struct ViewLocation {
@@ -88,6 +93,9 @@ pub struct Dataflow {
     /// While this is set, no live view ends for a change of its lane. A backlog of fetches or updates delays every lane.
     pub is_congested: bool,
     evictor: Evictor,
+    hydrations: Hydrations,
+    /// The rows of the large instances whose views have ended. It never decreases.
+    released_row_count: usize,
     work_sampler: WorkSampler,
     paused_instance: Option<Slot>,
     /// The large circuits of removed instances, which later steps free.
@@ -110,6 +118,8 @@ impl Dataflow {
             scheduler: Scheduler::default(),
             is_congested: false,
             evictor: Evictor::default(),
+            hydrations: Hydrations::default(),
+            released_row_count: 0,
             work_sampler: WorkSampler::default(),
             paused_instance: None,
             discarded_circuits: Vec::new(),
@@ -250,6 +260,10 @@ impl Dataflow {
         self.find_or_create_view(plan, parameters, tenant, false)
     }
 
+    pub fn find_view(&self, plan: PlanId, parameters: &[u8]) -> Option<ViewId> {
+        self.lanes.get_instances(plan).iter().find_map(|&slot| self.instances[slot as usize].find_view(parameters))
+    }
+
     /// `is_standby` applies only to a new view.
     pub fn find_or_create_view(
         &mut self,
@@ -258,8 +272,7 @@ impl Dataflow {
         tenant: &Tenant,
         is_standby: bool,
     ) -> Result<ViewId, DataflowError> {
-        let mut instances = self.lanes.get_instances(plan).iter().map(|&slot| &self.instances[slot as usize]);
-        if let Some(view) = instances.find_map(|instance| instance.find_view(parameters)) {
+        if let Some(view) = self.find_view(plan, parameters) {
             return Ok(view);
         }
         let view = ViewId(self.views.vacant_key() as u32);
@@ -275,23 +288,15 @@ impl Dataflow {
             1 => _ = self.remove_instances(vec![instance]),
             _ => {
                 self.views.remove(view.0 as usize);
+                self.count_released_rows(self.instances[instance].circuit.bindings.get_row_count(ROOT_SCOPE, binding));
                 self.instances[instance].remove_views([binding], &mut self.resources);
                 self.update_class(instance as Slot);
-                if self.instances[instance].circuit.has_garbage() {
+                self.update_hydration(instance as Slot, None);
+                if self.instances[instance].circuit.has_garbage() || self.instances[instance].needs_rebuild() {
                     self.scheduler.set_ready(instance as Slot);
                 }
             }
         }
-    }
-
-    /// Ends and returns the views of the largest instance that one tenant pays for, unless all such instances are small.
-    /// Visits every instance.
-    pub fn drop_largest_lane(&mut self) -> Option<(Tenant, Vec<ViewId>)> {
-        let lanes = self.instances.iter().filter(|(_, it)| it.evaluation.is_none() && it.get_tenant().is_some());
-        let (slot, instance) = lanes.max_by_key(|(_, instance)| instance.estimate_row_count())?;
-        let is_large = instance.estimate_row_count() >= LARGE_LANE_FACTOR * self.limits.shared_work_max;
-        let tenant = instance.get_tenant().filter(|_| is_large)?.clone();
-        Some((tenant, self.remove_instances(vec![slot])))
     }
 
     /// Keeps steps from running the instance of a hydrated `view` until the next call, so that its result can be read in
@@ -401,6 +406,7 @@ impl Dataflow {
             history_bytes: self.get_history_bytes(),
             instance_count: self.instances.len(),
             view_count: self.views.len(),
+            row_capacity: instances.clone().map(|instance| instance.circuit.get_peak_row_count()).sum(),
             intermediate_row_count: instances.map(|instance| instance.circuit.bindings.get_total_row_count()).sum(),
         }
     }
@@ -467,6 +473,10 @@ impl Dataflow {
         let mut ended_views = Vec::new();
         for slot in slots {
             let mut instance = self.instances.remove(slot);
+            self.count_released_rows(instance.estimate_row_count());
+            if instance.usage.is_hydration_listed {
+                self.hydrations.remove_lane(slot as Slot);
+            }
             let is_evaluation = !self.lanes.remove_instance(instance.plan, slot as Slot);
             self.paused_instance.take_if(|paused_instance| *paused_instance as usize == slot);
             self.scheduler.remove_instance(slot as Slot);

@@ -144,6 +144,8 @@ impl Dataflow {
         let instance = &mut self.instances[slot as usize];
         let is_evaluation = instance.evaluation.is_some();
         let previous_row_count = instance.circuit.program.processed_row_count.get();
+        let held_row_count = instance.circuit.bindings.get_total_row_count();
+        self.resources.shared_residency.running_instance.set(slot);
         let mut last_view = None;
         let mut runner = Runner {
             resources: &mut self.resources,
@@ -190,6 +192,9 @@ impl Dataflow {
                 }
             }
             _ => self.remove_instances(vec![slot as usize]).into_iter().for_each(|it| sink(it, ViewEvent::Invalidated)),
+        }
+        if !is_evaluation {
+            self.update_hydration(slot, Some(held_row_count));
         }
         work
     }

@@ -34,12 +34,12 @@ impl Dataflow {
     pub fn complete_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
         self.inputs.apply_staged_changes(&mut self.resources);
         if let Some(arrangement) = self.inputs.find_arrangement(request.input) {
-            self.resources.arrangements[arrangement].fill_range(
-                request,
-                response,
-                &self.resources.hasher,
-                &mut SharedRows::default(),
-            );
+            let target = &mut self.resources.arrangements[arrangement];
+            let previous_bytes = target.estimate_used_bytes();
+            target.fill_range(request, response, &self.resources.hasher, &mut SharedRows::default());
+            if let Some(instance) = self.instances.get_mut(request.instance as usize) {
+                instance.usage.read_bytes += target.estimate_used_bytes().saturating_sub(previous_bytes);
+            }
             self.wake_waiting_instances(arrangement);
         }
     }

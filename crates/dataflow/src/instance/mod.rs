@@ -131,6 +131,9 @@ impl Instance {
     #[inline]
     pub fn end_busy_period(&mut self) {
         self.costs.reset_replay();
+        if !self.views.has_unfinished_views() {
+            self.usage.read_bytes = 0;
+        }
         if std::mem::take(&mut self.usage.busy_work) > 0 {
             self.circuit.bindings.stop_metering();
         }
@@ -175,6 +178,17 @@ impl Instance {
             }
         }
         self.circuit
+    }
+
+    /// Returns whether the operators have capacity for several times their rows, and freeing it is worth one evaluation.
+    #[inline]
+    pub fn needs_rebuild(&self) -> bool {
+        self.circuit.is_sparse() && !self.views.needs_hydration() && self.is_rebuild_cheap()
+    }
+
+    /// Returns whether views with a result wait for a hydration task, which therefore runs even while it is paused.
+    pub fn is_hydration_blocking(&self) -> bool {
+        self.views.has_live_views() && self.progress.running_task.is_some_and(|it| it.kind == TaskKind::Hydration)
     }
 
     /// Returns whether some results are between two versions.
@@ -237,6 +251,9 @@ impl Instance {
 
     /// Processes complete records and hydrates views, and subtracts the work from the runner's fuel.
     pub fn run(&mut self, runner: &mut Runner<'_, '_>, frontiers: &impl Frontiers<InputId>) -> Outcome {
+        if self.usage.is_hydration_paused && !self.views.has_live_views() {
+            return Outcome::Idle;
+        }
         self.start_catch_up(frontiers);
         let standby_version = self.find_standby_version(runner.resources);
         loop {
@@ -283,6 +300,13 @@ impl Instance {
                 return Err(Outcome::OutOfFuel);
             }
             self.next_restarted_binding = None;
+            if task.kind == TaskKind::Rebuild {
+                self.usage.hydration_work_max = 0;
+                target.circuit.replace_operators(runner.resources);
+                if !target.circuit.require_time(runner.resources) {
+                    return Err(Outcome::AwaitingRows);
+                }
+            }
         }
         runner.resources.shared_residency.is_hydrating.set(task.kind == TaskKind::Hydration);
         let outcome = advance_circuit(target, runner, &mut self.costs, is_delaying);
@@ -316,17 +340,20 @@ impl Instance {
         match task.kind {
             TaskKind::Record => self.costs.add_replay_work(work),
             TaskKind::Hydration => self.costs.add_hydration(work, hydrated_count),
-            TaskKind::Skip => self.costs.replace_hydrations(work, self.views.iter_live_ids().count()),
+            TaskKind::Skip | TaskKind::Rebuild => {
+                self.costs.replace_hydrations(work, self.views.iter_live_ids().count())
+            }
         }
         Ok(())
     }
 
-    /// Returns whether the running hydration keeps a live view from advancing, or a queued one from starting.
+    /// Returns whether the running hydration is paused, or keeps a live view from advancing or a queued one from starting.
     fn is_hydration_delaying(&self, frontiers: &impl Frontiers<InputId>, standby_version: Option<Version>) -> bool {
         let is_behind = |(frontier, _): (Version, _)| {
             self.progress.is_hydration_delaying(standby_version.map_or(frontier, |version| version.min(frontier)))
         };
-        self.views.can_start_view()
+        self.usage.is_hydration_paused
+            || self.views.can_start_view()
             || (self.views.has_live_views() && self.find_lowest_frontier(frontiers).is_some_and(is_behind))
     }
 
@@ -343,7 +370,8 @@ impl Instance {
         frontiers: &impl Frontiers<InputId>,
         fuel: usize,
     ) -> Result<Task, Outcome> {
-        if !self.progress.has_next_task(&self.views) {
+        let needs_hydration = self.views.needs_hydration() && !self.usage.is_hydration_paused;
+        if !self.progress.has_next_record(&self.views) && !needs_hydration && !self.needs_rebuild() {
             return Err(Outcome::Idle);
         }
         if fuel == 0 {
@@ -355,7 +383,7 @@ impl Instance {
             lowest_frontier: self.find_lowest_frontier(frontiers),
             standby_version: self.find_standby_version(resources),
         };
-        let mut task = self.progress.choose_task(&self.views, bounds)?;
+        let mut task = self.progress.choose_task(needs_hydration, bounds)?;
         let mut update_count = self.select_updates(task, resources);
         if task.kind == TaskKind::Record
             && (task.version <= resources.overdue_version
@@ -382,7 +410,7 @@ impl Instance {
             }
             TaskKind::Record => {}
             TaskKind::Hydration => self.start_hydration(),
-            TaskKind::Skip => self.next_restarted_binding = Some(0),
+            TaskKind::Skip | TaskKind::Rebuild => self.next_restarted_binding = Some(0),
         }
         Ok(task)
     }

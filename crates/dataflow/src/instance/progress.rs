@@ -18,6 +18,8 @@ pub(super) enum TaskKind {
     Hydration,
     /// Computes all views again, instead of applying the records.
     Skip,
+    /// Computes all views again in new operators, which frees the capacity of the old ones. It changes no result.
+    Rebuild,
 }
 
 #[derive(Clone, Copy)]
@@ -89,11 +91,11 @@ impl Progress {
         self.next_record.map_or(frontier, |next| next.previous.min(frontier)).max(self.completed_version)
     }
 
-    /// Returns whether a task is left, whether or not it can start.
+    /// Returns whether a record is left, whether or not it can start.
     #[inline]
-    pub fn has_next_task(&mut self, views: &Views) -> bool {
+    pub fn has_next_record(&mut self, views: &Views) -> bool {
         self.next_record = self.next_record.filter(|_| views.has_started_views());
-        self.next_record.is_some() || views.needs_hydration()
+        self.next_record.is_some()
     }
 
     /// Returns whether the live views would advance toward `frontier` if the running hydration stopped.
@@ -101,14 +103,18 @@ impl Progress {
         self.limit_to_completed(frontier) < frontier
     }
 
-    /// Returns the next record or hydration, or why none can start. Requires `has_next_task`.
+    /// Returns the next record or hydration, or why none can start. If neither is left, returns a rebuild.
     #[inline]
-    pub fn choose_task(&self, views: &Views, bounds: InputBounds) -> Result<Task, Outcome> {
+    pub fn choose_task(&self, needs_hydration: bool, bounds: InputBounds) -> Result<Task, Outcome> {
         let InputBounds { oldest_version, lowest_frontier, standby_version } = bounds;
         let frontier = lowest_frontier.map_or(Version::INITIAL, |(frontier, _)| frontier);
         let record_version = self.next_record.map(|record| record.version);
-        let hydration_version = Some(self.limit_to_completed(frontier))
-            .filter(|&version| views.needs_hydration() && version >= oldest_version);
+        let readable_version = Some(self.limit_to_completed(frontier)).filter(|&version| version >= oldest_version);
+        if record_version.is_none() && !needs_hydration {
+            let version = readable_version.ok_or(Outcome::Idle)?;
+            return Ok(Task { kind: TaskKind::Rebuild, version, gap_start: None });
+        }
+        let hydration_version = readable_version.filter(|_| needs_hydration);
         let is_deferred = |version| standby_version.is_some_and(|standby_version| version > standby_version);
         let task = match (record_version.filter(|&version| version <= frontier), hydration_version) {
             (Some(version), _) if version <= oldest_version => return Err(Outcome::Invalidated),
@@ -120,7 +126,7 @@ impl Progress {
             }
             (_, Some(version)) => Task { kind: TaskKind::Hydration, version, gap_start: None },
             (_, None) => {
-                let versions = record_version.into_iter().chain(views.needs_hydration().then_some(oldest_version));
+                let versions = record_version.into_iter().chain(needs_hydration.then_some(oldest_version));
                 let (version, (_, input)) = versions.min().zip(lowest_frontier).expect("only an input can block");
                 return Err(Outcome::Blocked { input, version });
             }
@@ -131,7 +137,7 @@ impl Progress {
     /// `watches_keys` tells whether records wake the instance only for the keys that it has read.
     #[inline]
     pub fn start_task(&mut self, task: Task, views: &Views, watches_keys: bool) {
-        if task.kind == TaskKind::Hydration {
+        if matches!(task.kind, TaskKind::Hydration | TaskKind::Rebuild) {
             self.completed_version = task.version;
             self.is_next_record_incomplete = watches_keys || !views.has_started_views();
         }

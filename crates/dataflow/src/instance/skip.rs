@@ -24,6 +24,9 @@ use crate::tuple::{RowChange, copy_tuple};
 /// Reporting a gap to this many views costs about as much as one record.
 const VIEWS_PER_COMBINED_UPDATE: usize = 4;
 
+/// Bounds the rebuild of an instance whose reads may reject many rows, per row of capacity that it frees.
+const REBUILD_WORK_PER_ROW_MAX: usize = 32;
+
 /// What hydrations and records have cost.
 #[derive(Default)]
 pub(super) struct CostModel {
@@ -86,6 +89,13 @@ fn choose_target_position(positions: RangeInclusive<u64>) -> u64 {
 }
 
 impl Instance {
+    /// Returns whether an evaluation of all views costs a bounded multiple of the work that has filled the operators.
+    #[cold]
+    pub(super) fn is_rebuild_cheap(&self) -> bool {
+        !self.circuit.may_read_uncounted_rows()
+            || self.costs.hydration_work <= REBUILD_WORK_PER_ROW_MAX * self.circuit.get_peak_row_count()
+    }
+
     /// Returns a task that saves work by replacing the record at `next_version`, which has `next_update_count` updates.
     /// It ends at `end_version`, if that is present and within reach: no consumer sees the gaps below such a version.
     #[cold]

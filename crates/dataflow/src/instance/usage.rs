@@ -14,4 +14,9 @@ pub(crate) struct Usage {
     pub busy_work: usize,
     /// The highest `busy_work` during a hydration, whose rows stay in memory even if no operator holds them.
     pub(super) hydration_work_max: usize,
+    /// The memory that its reads have added since it last had nothing to do and no unfinished view.
+    pub read_bytes: usize,
+    /// Whether `Dataflow::list_hydrations` has it.
+    pub is_hydration_listed: bool,
+    pub is_hydration_paused: bool,
 }

@@ -100,8 +100,20 @@ impl Views {
         self.has_live_views() || self.has_unfinished_views()
     }
 
-    pub(super) fn has_unfinished_views(&self) -> bool {
+    #[inline]
+    pub fn has_unfinished_views(&self) -> bool {
         !self.unfinished.is_empty()
+    }
+
+    /// Yields the hydrating and suspended views, with their bindings.
+    pub fn iter_unfinished_views(&self) -> impl Iterator<Item = (ViewId, Slot)> {
+        self.unfinished.iter().filter_map(|it| Some((self.get_view(it.binding)?.id, it.binding)))
+    }
+
+    /// Yields every view with its binding and tenant.
+    pub fn iter_views(&self) -> impl Iterator<Item = (ViewId, Slot, &Tenant)> {
+        let views = self.views.iter().zip(0..);
+        views.filter_map(|(view, binding)| view.as_ref().map(|view| (view.id, binding, &view.tenant)))
     }
 
     pub(super) fn get_unfinished_count(&self) -> usize {

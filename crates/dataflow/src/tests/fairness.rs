@@ -270,17 +270,6 @@ fn keep_a_subquery_shared_when_it_serves_many_tenants() {
 }
 
 #[test]
-fn drop_only_a_large_lane_for_memory() {
-    let mut tenants = Tenants::new(SEARCH);
-    tenants.open_view("small", SMALL_PROJECT, 0);
-    let search = tenants.open_view("large", LARGE_PROJECT, 0);
-    tenants.run_until(|_| false);
-    assert_eq!(tenants.dataflow.drop_largest_lane(), Some(("large".into(), vec![search])));
-    assert_eq!(tenants.dataflow.drop_largest_lane(), None);
-    assert_eq!(tenants.dataflow.get_statistics().view_count, 1);
-}
-
-#[test]
 fn update_a_live_view_during_the_first_results_of_its_own_tenant() {
     for sql in [SEARCH.to_owned(), format!("{SEARCH} ORDER BY id LIMIT 5")] {
         let mut tenants = Tenants::new(&sql);

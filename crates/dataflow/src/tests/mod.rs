@@ -10,6 +10,7 @@ mod goldens;
 mod guards;
 mod lifecycle;
 mod limits;
+mod memory;
 mod noninterference;
 mod pages;
 mod progress;

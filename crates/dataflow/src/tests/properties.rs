@@ -9,7 +9,7 @@ use super::database::get_record_version;
 use super::fixture::{Fixture, Residence, compile_application, permit_unreadable_values};
 use crate::hash::KeyedHasher;
 use crate::program::{SharedOrders, compile_program};
-use crate::{Dataflow, Limits};
+use crate::{Dataflow, HydrationState, Limits};
 
 /// Each seed runs every query once.
 fn get_seed_count() -> u64 {
@@ -74,6 +74,10 @@ fn generate_argument(name: &str, rng: &mut StdRng) -> String {
     choose_word(domain, rng)
 }
 
+pub(super) fn set_hydration_states(Fixture { dataflow, .. }: &mut Fixture, state: HydrationState) {
+    dataflow.list_hydrations().iter().for_each(|hydration| dataflow.set_hydration_state(hydration.id, state));
+}
+
 fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
     let view = fixture.subscriptions.keys().copied().choose(rng);
     let input = fixture.delivered_records.keys().copied().choose(rng);
@@ -88,7 +92,12 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
         }
         (18..40, _, Some(input)) => _ = fixture.deliver_record(input),
         (40..52, _, Some(input)) => fixture.deliver_except(&[input]),
-        (52..72, ..) => _ = fixture.step(rng.random_range(1..60)),
+        (52..66, ..) => _ = fixture.step(rng.random_range(1..60)),
+        (66..72, ..) => {
+            set_hydration_states(fixture, HydrationState::Paused);
+            fixture.step(rng.random_range(1..60));
+            set_hydration_states(fixture, HydrationState::Started);
+        }
         (72..78, ..) => fixture.run_until_idle(),
         (78..82, Some(view), _) => fixture.drop_view(view),
         (82..88, Some(view), _) => {

@@ -15,7 +15,7 @@ fn create_fixture(sql: &str) -> Fixture {
     fixture
 }
 
-fn merge_and_evict(fixture: &mut Fixture) -> usize {
+pub(super) fn merge_and_evict(fixture: &mut Fixture) -> usize {
     fixture.dataflow.compact(get_record_version(fixture.database.get_newest_record()), 0);
     for input in fixture.list_inputs("issues") {
         fixture.store.start_merge(input, &mut fixture.dataflow);

@@ -9,6 +9,7 @@
 //!
 //! An input is *active* while plans read it, and the dataflow then receives its changes. Any other input is *passive*.
 
+mod change_window;
 mod eviction_pacer;
 mod merge_schedule;
 mod passive_changes;
@@ -28,7 +29,9 @@ use livejoin_store::{BaseVersion, ReplacementBase, Store, StoreEvent};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::change_window::ChangeWindow;
 use self::eviction_pacer::EvictionPacer;
+pub(crate) use self::eviction_pacer::FULL_EVICTION_SWEEP_COUNT;
 use self::merge_schedule::MergeSchedule;
 use self::passive_changes::{PassiveChanges, Segment, is_bulk_record};
 use self::running_merges::RunningMerges;
@@ -55,6 +58,8 @@ const COMPACTED_UPDATE_COUNT_MAX: usize = 1024;
 const KEPT_CHANGES_DIVISOR: usize = 4;
 /// A passive input collects the records of a bulk write for this time. Its first view would keep all their rows in memory.
 const BULK_MERGE_DELAY: Duration = Duration::from_secs(1);
+/// The history may take this many times the share of the pool that other buffers have, since plans need whole records.
+const HISTORY_SHARE_FACTOR: usize = 3;
 
 /// Each size also falls with the free bytes of the memory pool.
 #[derive(Clone, Copy, Debug)]
@@ -160,6 +165,10 @@ pub(crate) struct Bases {
     /// The answers that the dataflow has yet to receive.
     small_responses: VecDeque<(ReadRequest, ReadResponse)>,
     large_responses: VecDeque<(ReadRequest, ReadResponse)>,
+    /// The bytes of their rows.
+    response_bytes: usize,
+    /// `StorageConfig::unwritten_bytes_max`, as the memory pool has limited it at the last maintenance.
+    unwritten_bytes_max: usize,
     /// When to check whether plans still read each active input, in time order.
     activity_checks: VecDeque<(Instant, InputId)>,
     /// The changes of all passive inputs.
@@ -170,6 +179,7 @@ pub(crate) struct Bases {
     row_buffer: Vec<u8>,
     merge_schedule: MergeSchedule,
     eviction_pacer: EvictionPacer,
+    change_window: ChangeWindow,
     memory_pool: MemoryPool,
     maintenance_due_at: Option<Instant>,
 }
@@ -188,6 +198,8 @@ impl Bases {
             pending_reads: BTreeMap::new(),
             small_responses: VecDeque::new(),
             large_responses: VecDeque::new(),
+            response_bytes: 0,
+            unwritten_bytes_max: memory_pool.limit_buffer_bytes(config.unwritten_bytes_max),
             activity_checks: VecDeque::new(),
             passive_bytes: 0,
             running_merges: RunningMerges::default(),
@@ -195,6 +207,7 @@ impl Bases {
             row_buffer: Vec::new(),
             merge_schedule: MergeSchedule::default(),
             eviction_pacer: EvictionPacer::default(),
+            change_window: ChangeWindow::default(),
             memory_pool,
             maintenance_due_at: None,
         }
@@ -223,13 +236,41 @@ impl Bases {
         self.states.get(&input).is_some_and(|state| state.base == BaseState::Sorting)
     }
 
-    /// Pauses `input`, which has just received a record of `record_bytes`, if the disk is too far behind.
+    /// Lowers `bytes_max` if the changes in the history occupy several times the bytes that it counts.
+    pub fn limit_history_bytes(&self, dataflow: &Dataflow, bytes_max: usize) -> usize {
+        bytes_max.min(HISTORY_SHARE_FACTOR * self.get_change_bytes_max(dataflow))
+    }
+
+    /// Returns whether large records have to wait until eviction has freed the rows of the earlier ones.
+    pub fn is_awaiting_sweep(&self, dataflow: &Dataflow) -> bool {
+        self.change_window.is_full(dataflow, &self.memory_pool)
+    }
+
+    /// Returns the number of sweeps that eviction has completed.
+    pub fn get_sweep_count(&self) -> u64 {
+        self.eviction_pacer.get_sweep_count()
+    }
+
+    /// Evicts at full speed until `get_sweep_count` is `sweep_count`.
+    pub fn expedite_sweeps(&mut self, sweep_count: u64) {
+        self.eviction_pacer.expedite_sweeps(sweep_count);
+    }
+
+    /// Pauses `input`, which has just received a record of `record_bytes`, if the disk or the dataflow is too far behind.
     #[inline]
-    pub fn limit_changes(&mut self, dataflow: &Dataflow, reader: &mut LogReader, input: InputId, record_bytes: usize) {
-        let factor = if record_bytes >= LARGE_RECORD_BYTES_MIN { 1 } else { 2 };
-        if self.get_unmerged_bytes(dataflow) / factor > self.get_unwritten_bytes_max()
-            && let Some(state) = self.states.get_mut(&input).filter(|state| !state.is_paused)
-        {
+    pub fn limit_changes(
+        &mut self,
+        dataflow: &Dataflow,
+        backlog: &Backlog,
+        reader: &mut LogReader,
+        input: InputId,
+        record_bytes: usize,
+    ) {
+        let should_pause = match record_bytes >= LARGE_RECORD_BYTES_MIN {
+            true => !self.has_room_for_large_records(dataflow, backlog, input),
+            false => self.get_unmerged_bytes(dataflow) / 2 > self.unwritten_bytes_max,
+        };
+        if should_pause && let Some(state) = self.states.get_mut(&input).filter(|state| !state.is_paused) {
             state.is_paused = true;
             self.paused_inputs.push_back(input);
             reader.pause_input(input);
@@ -419,6 +460,8 @@ impl Bases {
                 self.store.read(request);
             }
         }
+        let response_bytes_max = self.memory_pool.limit_buffer_bytes(usize::MAX);
+        self.store.limit_response_bytes(response_bytes_max.saturating_sub(self.response_bytes));
         let events = self.store.poll(now).into_iter();
         let mut events: Vec<_> = events.filter_map(|event| self.handle_event(dataflow, event, now)).collect();
         let mut applied_bytes = 0;
@@ -429,12 +472,12 @@ impl Bases {
             dataflow.complete_read(&request, &response);
             events.push(BaseEvent::RowsRead(request.input));
         }
-        // A view that reads a large key would outgrow the budget before its lane ends.
-        let has_memory = self.memory_pool.has_room(Priority::FirstResult);
-        if let Some((request, response)) = self.large_responses.pop_front_if(|_| has_memory) {
+        if let Some((request, response)) = self.large_responses.pop_front() {
+            applied_bytes += response.rows.len();
             dataflow.complete_read(&request, &response);
             events.push(BaseEvent::RowsRead(request.input));
         }
+        self.response_bytes -= applied_bytes;
         events
     }
 
@@ -448,9 +491,14 @@ impl Bases {
     ) -> Option<Instant> {
         if self.maintenance_due_at.is_none_or(|time| time <= now) {
             self.maintenance_due_at = Some(now + MAINTENANCE_INTERVAL);
+            self.unwritten_bytes_max = self.config.unwritten_bytes_max.min(self.get_change_bytes_max(dataflow));
+            self.change_window.advance(dataflow, &self.memory_pool, self.get_sweep_count());
+            if (backlog.has_work() || !self.paused_inputs.is_empty()) && self.is_awaiting_sweep(dataflow) {
+                self.expedite_sweeps(self.get_sweep_count() + 1);
+            }
             self.deactivate_unread_inputs(dataflow, backlog, now);
             self.start_merges(dataflow, backlog, reader, now);
-            self.resume_inputs(dataflow, reader);
+            self.resume_inputs(dataflow, backlog, reader);
             self.eviction_pacer.start_interval(
                 dataflow,
                 self.memory_pool.limit_buffer_bytes(self.config.cache_bytes),
@@ -462,7 +510,9 @@ impl Bases {
         if self.eviction_pacer.has_backlog() {
             return Some(now);
         }
-        let is_urgent = !self.memory_pool.has_room(Priority::Cache) || !self.paused_inputs.is_empty();
+        let is_urgent = !self.memory_pool.has_room(Priority::Cache)
+            || !self.paused_inputs.is_empty()
+            || self.eviction_pacer.has_due_sweeps();
         self.store.get_next_deadline().into_iter().chain(self.maintenance_due_at.filter(|_| is_urgent)).min()
     }
 
@@ -495,9 +545,11 @@ impl Bases {
                     self.pending_reads.insert(request.input, PendingReads { count: count - 1, since: now });
                 }
                 let is_small = response.iter_ranges().all(|range| range.rows.len() < LARGE_RESPONSE_BYTES_MIN);
+                self.response_bytes += response.rows.len();
                 match is_small {
                     true if request.is_urgent => self.small_responses.push_front((request, response)),
                     true => self.small_responses.push_back((request, response)),
+                    false if request.is_urgent => self.large_responses.push_front((request, response)),
                     false => self.large_responses.push_back((request, response)),
                 }
                 None
@@ -522,17 +574,29 @@ impl Bases {
         }
     }
 
-    fn get_unwritten_bytes_max(&self) -> usize {
-        self.memory_pool.limit_buffer_bytes(self.config.unwritten_bytes_max)
+    /// Returns the share of the pool for one buffer of changes, in the bytes that it counts: those of their rows. The index
+    /// entries of a small row take many times as much.
+    fn get_change_bytes_max(&self, dataflow: &Dataflow) -> usize {
+        let counted_bytes = (1 + dataflow.get_history_bytes() + self.get_unmerged_bytes(dataflow)) as f64;
+        let counted_share = counted_bytes / (counted_bytes + dataflow.get_change_overhead_bytes() as f64);
+        (self.memory_pool.limit_buffer_bytes(usize::MAX) as f64 * counted_share) as usize
     }
 
-    fn resume_inputs(&mut self, dataflow: &Dataflow, reader: &mut LogReader) {
-        if self.get_unmerged_bytes(dataflow) > self.get_unwritten_bytes_max() {
-            return;
-        }
-        for input in self.paused_inputs.drain(..self.paused_inputs.len().min(RESUMED_INPUT_COUNT_MAX)) {
-            self.states.entry(input).and_modify(|state| state.is_paused = false);
-            reader.resume_input(input);
+    fn has_room_for_large_records(&self, dataflow: &Dataflow, backlog: &Backlog, input: InputId) -> bool {
+        self.get_unmerged_bytes(dataflow) <= self.unwritten_bytes_max
+            && !self.is_awaiting_sweep(dataflow)
+            && !(backlog.is_filling() && backlog.has_records(input))
+    }
+
+    fn resume_inputs(&mut self, dataflow: &Dataflow, backlog: &Backlog, reader: &mut LogReader) {
+        for _ in 0..self.paused_inputs.len().min(RESUMED_INPUT_COUNT_MAX) {
+            let input = self.paused_inputs.pop_front().expect("the loop has counted it");
+            if self.has_room_for_large_records(dataflow, backlog, input) {
+                self.states.entry(input).and_modify(|state| state.is_paused = false);
+                reader.resume_input(input);
+            } else {
+                self.paused_inputs.push_back(input);
+            }
         }
     }
 
@@ -558,9 +622,10 @@ impl Bases {
         for input in dataflow.take_newly_unmerged_inputs().into_iter().filter(|input| self.states.contains_key(input)) {
             self.merge_schedule.request_merge(input, now + self.config.merge_delay);
         }
+        let unmerged_bytes_max = self.config.unmerged_bytes_max.min(self.get_change_bytes_max(dataflow) / 2);
         self.merge_schedule.select_largest_inputs(
             dataflow.get_total_unmerged_bytes() + self.passive_bytes,
-            self.config.unmerged_bytes_max.min(self.memory_pool.limit_buffer_bytes(usize::MAX) / 2),
+            unmerged_bytes_max,
             |input| dataflow.get_unmerged_bytes(input) + self.states[&input].get_passive_bytes(),
             now,
         );

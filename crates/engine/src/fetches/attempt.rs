@@ -5,13 +5,12 @@ use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 
-use super::FetchContext;
 use super::answer::{Answer, SlicedAnswer, send_answer};
 use super::confirmation::HeadConfirmation;
 use super::resume::{MissingResult, Resume};
-use super::state::{Blocker, FetchId};
+use super::state::{Blocker, FetchId, get_fetch_priority};
 use super::table::FetchTable;
-use crate::memory::{MEMORY_WAIT_TIMEOUT, create_memory_failure};
+use super::{FetchContext, refuse_fetch};
 use crate::past_results::PastRequest;
 use crate::views::{SubscriberState, end_subscription};
 
@@ -28,6 +27,8 @@ enum MissingView {
     Blocked(Blocker),
     BelowVersion(Blocker, Version),
     Ended(EndCause),
+    /// For lack of memory.
+    Refused,
     Cancelled,
 }
 
@@ -89,8 +90,16 @@ impl<'a, 'context> Attempt<'a, 'context> {
                 end_subscription(self.context.gateways, self.table.get_fetch(self.id).subscriber, cause);
                 self.table.remove_fetch(self.id);
             }
+            Err(MissingView::Refused) => self.refuse_fetch(),
             Err(MissingView::Cancelled) => self.table.remove_fetch(self.id),
         }
+    }
+
+    fn refuse_fetch(&mut self) {
+        let fetch = self.table.get_fetch(self.id);
+        let version = self.context.reader.get_committed_frontier().get_complete_version();
+        refuse_fetch(self.context.gateways, fetch.subscriber.link, &fetch.request, version);
+        self.table.remove_fetch(self.id);
     }
 
     fn find_current_view(&mut self) -> Result<CurrentView, MissingView> {
@@ -124,13 +133,10 @@ impl<'a, 'context> Attempt<'a, 'context> {
         let FetchContext { environment, reader, replica, gateways, memory_pool, .. } = self.context;
         let now = environment.get_time();
         let fetch = self.table.get_fetch(self.id);
-        let priority = fetch.get_priority();
-        if !memory_pool.has_room(priority) {
-            if priority != Priority::FirstResult || now < fetch.received_at + MEMORY_WAIT_TIMEOUT {
-                return Err(MissingView::Blocked(Blocker::Memory(priority)));
-            }
-            let version = reader.get_committed_frontier().get_complete_version();
-            return Err(MissingView::Ended(create_memory_failure(version, "opens no view")));
+        let priority = get_fetch_priority(&fetch.request);
+        if !memory_pool.has_room(priority) && replica.dataflow.find_view(plan, &fetch.request.parameters).is_none() {
+            let can_wait = now < fetch.get_memory_deadline();
+            return Err(if can_wait { MissingView::Blocked(Blocker::Memory(priority)) } else { MissingView::Refused });
         }
         if !replica.can_load() {
             return Err(MissingView::Blocked(Blocker::Store));
@@ -166,7 +172,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
             }
             result => result.expect("the query exists and its inputs are loaded"),
         };
-        replica.views.add_subscriber(view, plan, fetch.subscriber);
+        replica.views.add_subscriber(view, plan, fetch.subscriber, priority == Priority::Resume);
         let state = if fetch.request.is_standby { SubscriberState::Standby } else { SubscriberState::Waiting };
         replica.set_subscriber_state(view, fetch.subscriber, state);
         gateways.get_view(fetch.subscriber).expect("the fetch is not cancelled").view = Some(view);
@@ -192,6 +198,9 @@ impl<'a, 'context> Attempt<'a, 'context> {
         if let Some(change) = resume.as_ref().and_then(|resume| resume.merge_recent_deltas(self.context.replica)) {
             self.context.metrics.buffered_resumes.inc();
             return self.send_change(current, FetchKind::Resumed, change);
+        }
+        if self.table.get_fetch(self.id).resume_progress.is_refused() {
+            return self.refuse_fetch();
         }
         // Computing an answer consumes the past result, so any answer that may have rows waits for its turns first.
         let Some(slice_count) = self.take_turns(current) else { return };

@@ -22,6 +22,7 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId, MemoryPool, Priority};
 use livejoin_data::InputId;
+use livejoin_dataflow::Tenant;
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::Fetch;
 use livejoin_reader::LogReader;
@@ -33,11 +34,11 @@ use self::attempt::{Attempt, Turn};
 use self::confirmation::HeadConfirmation;
 use self::queue::{FETCH_BACKLOG_COUNT_MIN, FetchQueue};
 pub(crate) use self::state::FetchId;
-use self::state::{Blocker, PendingFetch};
+use self::state::{Blocker, PendingFetch, get_fetch_priority};
 use self::table::{FetchTable, Waiter};
 use crate::bases::Bases;
 use crate::gateways::{Gateways, Subscriber};
-use crate::memory::MEMORY_WAIT_TIMEOUT;
+use crate::memory::create_refusal;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastContext;
 use crate::replica::{EngineReplica, STEP_ROW_COUNT};
@@ -49,6 +50,9 @@ const ATTEMPT_COUNT_MAX: usize = 32;
 const SLOT_COUNT: usize = 128;
 /// Standbys leave the other slots free for the fetches that arrive next.
 const STANDBY_SLOT_COUNT: usize = SLOT_COUNT / 2;
+
+/// See [`Fetches::has_room`].
+const LARGE_PARAMETER_BYTES_MIN: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Fetches {
@@ -72,6 +76,14 @@ impl Fetches {
     pub fn add_fetch(&mut self, gateways: &mut Gateways, link: LinkId, request: Fetch, now: Instant) {
         let id = gateways.register_fetch(Subscriber { link, view: request.view }, request.request_id);
         self.table.insert_fetch(PendingFetch::new(id, link, request, now));
+    }
+
+    /// Returns whether `request` may wait with the other fetches. Large parameters share one buffer, so that they cannot take
+    /// the room of other fetches.
+    pub fn has_room(&self, request: &Fetch, memory_pool: &MemoryPool) -> bool {
+        let is_buffer_full = || self.table.get_parameter_bytes() > memory_pool.limit_buffer_bytes(usize::MAX);
+        (request.parameters.len() < LARGE_PARAMETER_BYTES_MIN || !is_buffer_full())
+            && (!self.has_backlog() || memory_pool.has_room(Priority::Update))
     }
 
     pub fn get_waiting_count(&self) -> usize {
@@ -108,7 +120,13 @@ impl Fetches {
         }
     }
 
-    /// Must follow an event that can end a fetch whatever it waits for: a deploy, or reaching the memory budget.
+    /// Yields the tenant of each first result and resume that waits for memory.
+    pub fn iter_memory_waiters(&self) -> impl Iterator<Item = &Tenant> {
+        let waiters = [Priority::FirstResult, Priority::Resume].map(|it| self.table.iter_waiters(Blocker::Memory(it)));
+        waiters.into_iter().flatten().map(|waiter| &self.table.get_fetch(waiter.fetch).tenant)
+    }
+
+    /// Must follow a deploy, which can end a fetch whatever it waits for.
     pub fn wake_blocked_fetches(&mut self, now: Instant) {
         self.table.wake_all_waiters(now);
     }
@@ -144,8 +162,10 @@ impl Fetches {
         if has_event || has_turn {
             return Some(now);
         }
-        let memory_waiter = self.table.iter_waiters(Blocker::Memory(Priority::FirstResult)).next();
-        let memory_deadline = memory_waiter.map(|it| self.table.get_fetch(it.fetch).received_at + MEMORY_WAIT_TIMEOUT);
+        let memory_waiters = [Priority::Standby, Priority::FirstResult, Priority::Resume]
+            .map(|priority| self.table.iter_waiters(Blocker::Memory(priority)).next());
+        let memory_deadlines = memory_waiters.into_iter().flatten();
+        let memory_deadline = memory_deadlines.map(|it| self.table.get_fetch(it.fetch).get_memory_deadline()).min();
         let start_time = self.get_slot_count().map(|slot_count| self.table.get_free_slot_time(slot_count, now));
         [memory_deadline, start_time, self.confirmation.get_next_request_time(&self.table)].into_iter().flatten().min()
     }
@@ -269,14 +289,18 @@ impl Fetches {
     }
 }
 
+/// Refuses `request` for lack of memory. That ends its view on `link`, and the gateway fetches again for the other subscriptions.
+pub(crate) fn refuse_fetch(gateways: &mut Gateways, link: LinkId, request: &Fetch, version: Version) {
+    let cause = create_refusal(get_fetch_priority(request), version, "starts no further work");
+    gateways.end_retained_view(Subscriber { link, view: request.view }, cause);
+}
+
 fn is_threshold_reached(context: &FetchContext<'_>, waiter: &Waiter, fetch: &PendingFetch) -> bool {
     let FetchContext { environment, reader, replica, gateways, memory_pool, .. } = context;
     match waiter.blocker {
         Blocker::LogFrontier => reader.get_committed_frontier().is_version_complete(waiter.version),
         Blocker::Memory(priority) => {
-            memory_pool.has_room(priority)
-                || priority == Priority::FirstResult
-                    && fetch.received_at + MEMORY_WAIT_TIMEOUT <= environment.get_time()
+            memory_pool.has_room(priority) || fetch.get_memory_deadline() <= environment.get_time()
         }
         Blocker::Store => replica.can_load(),
         Blocker::InputFrontier(input) => {

@@ -51,6 +51,11 @@ impl ResumeProgress {
         self.past_result = result.map(|result| Box::new((position, result)));
     }
 
+    /// Returns whether the engine had no memory for the past result.
+    pub fn is_refused(&self) -> bool {
+        matches!(self.past_result.as_deref(), Some((_, PastResult::Refused)))
+    }
+
     fn take_past_result(&mut self, position: u64) -> Result<PastResult, MissingResult> {
         self.past_result.take().filter(|past| past.0 == position).map(|past| past.1).ok_or(MissingResult)
     }
@@ -224,6 +229,7 @@ impl Resume {
         let rows = match past_result {
             PastResult::Rows(rows) => rows,
             PastResult::Failed => return Ok((reset, None)),
+            PastResult::Refused => unreachable!("a refused fetch computes no answer"),
             PastResult::Expired if is_rewound_before_copy => return Ok((reset, None)),
             PastResult::Expired => return Ok((FetchKind::Reset(ResetReason::Expired), None)),
         };

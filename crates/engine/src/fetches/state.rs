@@ -11,6 +11,7 @@ use livejoin_protocol::view::Fetch;
 use super::answer::SlicedAnswer;
 use super::resume::ResumeProgress;
 use crate::gateways::Subscriber;
+use crate::memory::MEMORY_WAIT_TIMEOUT;
 
 /// A fetch is in progress for at most this time after its start, since its input may be stalled.
 pub(super) const IN_PROGRESS_DURATION_MAX: Duration = Duration::from_millis(250);
@@ -60,16 +61,21 @@ impl PendingFetch {
         Self::new(FetchId(request_id), LinkId(0), request, Instant::now())
     }
 
-    pub(super) fn get_priority(&self) -> Priority {
-        match self.request.resume {
-            _ if self.request.is_standby => Priority::Standby,
-            Some(_) => Priority::Resume,
-            None => Priority::FirstResult,
-        }
+    /// Returns the time from which it is refused instead of waiting for memory.
+    pub(super) fn get_memory_deadline(&self) -> Instant {
+        self.received_at + MEMORY_WAIT_TIMEOUT
     }
 
     pub(super) fn is_in_progress(&self, now: Instant) -> bool {
         self.started_at.is_some_and(|time| now < time + IN_PROGRESS_DURATION_MAX)
+    }
+}
+
+pub(super) fn get_fetch_priority(request: &Fetch) -> Priority {
+    match request.resume {
+        _ if request.is_standby => Priority::Standby,
+        Some(_) => Priority::Resume,
+        None => Priority::FirstResult,
     }
 }
 
@@ -100,7 +106,7 @@ pub(super) enum FetchState {
 pub(super) enum Blocker {
     /// The engine has not reached the version. That of a resume may not exist, which `HeadConfirmation` detects.
     LogFrontier,
-    /// The memory pool has no room for this priority. Only a first result has a timeout.
+    /// The memory pool has no room for this priority. The wait ends at `PendingFetch::get_memory_deadline`.
     Memory(Priority),
     /// The store is not open yet.
     Store,

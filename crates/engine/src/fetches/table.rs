@@ -55,6 +55,8 @@ struct Entry {
 pub(super) struct FetchTable {
     /// Boxed, since the map keeps the capacity of the largest backlog.
     entries: FxHashMap<FetchId, Box<Entry>>,
+    /// The sum over `entries`.
+    parameter_bytes: usize,
     queue: FetchQueue,
     waiters: BTreeSet<Waiter>,
     /// The resumes among the waiters of `Blocker::LogFrontier`, by their time of arrival.
@@ -73,6 +75,10 @@ impl FetchTable {
         self.entries.len()
     }
 
+    pub fn get_parameter_bytes(&self) -> usize {
+        self.parameter_bytes
+    }
+
     pub fn get_fetch(&self, id: FetchId) -> &PendingFetch {
         &self.entries[&id].fetch
     }
@@ -86,6 +92,7 @@ impl FetchTable {
     }
 
     pub fn insert_fetch(&mut self, fetch: PendingFetch) {
+        self.parameter_bytes += fetch.request.parameters.len();
         self.queue.push_fetch(&fetch, fetch.received_at);
         self.entries.insert(fetch.id, Box::new(Entry { fetch, state: FetchState::Queued }));
     }
@@ -93,7 +100,7 @@ impl FetchTable {
     /// Removes a fetch in any state, if it exists.
     pub fn remove_fetch(&mut self, id: FetchId) {
         self.become_running(id);
-        self.entries.remove(&id);
+        self.parameter_bytes -= self.entries.remove(&id).map_or(0, |entry| entry.fetch.request.parameters.len());
     }
 
     fn get_entry_mut(&mut self, id: FetchId) -> &mut Entry {

@@ -6,14 +6,20 @@
 //! reservation, so that a view of any size resumes.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use livejoin_cluster::{MemoryPool, Priority, Reservation};
 use livejoin_dataflow::{Dataflow, Evaluation, FairQueue, Tenant};
 
+use super::PastResult;
 use crate::fetches::FetchId;
+use crate::memory::MEMORY_WAIT_TIMEOUT;
 
 /// The first reservation is one part in this many of `Evaluations::bytes_max`.
 const RUNNING_COUNT_MAX: usize = 128;
+/// An evaluation with one part in this many of a full pool may never fit beside its view, so its resume is reset. A smaller one
+/// is refused, and its client tries again with its token.
+const RESET_BYTES_DIVISOR: usize = 4;
 
 /// The right to run one evaluation.
 pub(super) struct Grant {
@@ -37,12 +43,21 @@ pub(super) struct Evaluations {
     running: BTreeMap<FetchId, RunningEvaluation>,
     /// The queues take turns to run without a reservation. This is the key of the last one.
     last_unlimited_bytes: usize,
+    /// Since when the queues have waited for room in the pool.
+    blocked_since: Option<Instant>,
 }
 
 impl Evaluations {
     pub fn new(memory_pool: MemoryPool, bytes_max: usize) -> Self {
         let bytes_max = memory_pool.limit_buffer_bytes(bytes_max);
-        Self { memory_pool, bytes_max, queues: BTreeMap::new(), running: BTreeMap::new(), last_unlimited_bytes: 0 }
+        Self {
+            memory_pool,
+            bytes_max,
+            queues: BTreeMap::new(),
+            running: BTreeMap::new(),
+            last_unlimited_bytes: 0,
+            blocked_since: None,
+        }
     }
 
     pub fn queue_evaluation(&mut self, fetch: FetchId, tenant: Tenant) {
@@ -82,16 +97,28 @@ impl Evaluations {
         Some((fetch, grant))
     }
 
+    /// Removes and returns the queued fetches once the memory pool has had no room for them for `MEMORY_WAIT_TIMEOUT`.
+    pub fn take_overdue_fetches(&mut self, now: Instant) -> Vec<FetchId> {
+        let is_blocked = !self.queues.is_empty() && !self.memory_pool.has_room(Priority::Resume);
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+        if self.blocked_since.take_if(|time| *time + MEMORY_WAIT_TIMEOUT <= now).is_none() {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.queues).values().flat_map(|queue| queue.iter_items().copied()).collect()
+    }
+
     /// Extends or cancels the evaluations that have outgrown their grant. Returns the one without a limit if it has filled
-    /// the memory pool.
-    pub fn update_reservations(&mut self, dataflow: &Dataflow) -> Option<FetchId> {
+    /// the memory pool, with its outcome.
+    pub fn update_reservations(&mut self, dataflow: &Dataflow) -> Option<(FetchId, PastResult)> {
         let initial_bytes = self.get_initial_bytes();
         let mut oversized_fetch = None;
         let has_outgrown_grant = |fetch: &FetchId, running: &mut RunningEvaluation| {
             let used_bytes = dataflow.estimate_evaluation_bytes(&running.evaluation);
             let Some(bytes_max) = running.grant.bytes_max else {
                 let is_oversized = used_bytes > initial_bytes && !self.memory_pool.has_room(Priority::Update);
-                oversized_fetch = is_oversized.then_some(*fetch);
+                let is_large = used_bytes > self.memory_pool.get_capacity_bytes() / RESET_BYTES_DIVISOR;
+                let result = if is_large { PastResult::Expired } else { PastResult::Refused };
+                oversized_fetch = is_oversized.then_some((*fetch, result));
                 return false;
             };
             running.reservation.set_byte_count(bytes_max.saturating_sub(used_bytes));

@@ -37,8 +37,10 @@ pub(crate) enum PastResult {
     Rows(Delta),
     /// The view fails at that position, so no client can hold its result.
     Failed,
-    /// The log no longer retains the position, or this result alone needs more memory than the engine has.
+    /// The log no longer retains the position, or this result alone needs a large part of the memory pool, which is full.
     Expired,
+    /// The memory pool has no room for the evaluation now.
+    Refused,
 }
 
 /// The tables from which a past result is computed.
@@ -154,9 +156,12 @@ impl PastResults {
             self.apply_history(fetch, key, outcome);
         }
         self.collect_outputs(context);
-        if let Some(fetch) = self.evaluations.update_reservations(context.dataflow) {
-            tracing::warn!(plan = ?self.tasks[&fetch].request.plan, "resetting a resume that alone exceeds the memory budget");
-            self.finish_task(fetch, Some(PastResult::Expired));
+        if let Some((fetch, result)) = self.evaluations.update_reservations(context.dataflow) {
+            tracing::warn!(plan = ?self.tasks[&fetch].request.plan, "a resume exceeds the memory budget");
+            self.finish_task(fetch, Some(result));
+        }
+        for fetch in self.evaluations.take_overdue_fetches(now) {
+            self.finish_task(fetch, Some(PastResult::Refused));
         }
         for _ in 0..STARTED_COUNT_MAX {
             let Some((fetch, grant)) = self.evaluations.pop_admitted() else { break };

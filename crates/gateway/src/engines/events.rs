@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_protocol::change::merge_changes;
+use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{EndCause, FetchKind, ResetReason, ResultChange, ViewEvent};
 
 use super::LinkKey;
@@ -119,7 +120,11 @@ fn apply_event(
             EndCause::Invalidated | EndCause::QueryChanged | EndCause::Overloaded => readers.reopen_view(None),
             EndCause::FrontierViolation => readers.reopen_view(Some(ResetReason::FrontierViolation)),
             EndCause::Failed { version, code, message } => {
-                readers.fail_view(Failure { version, error: ClientError { code, message } });
+                let failure = Failure { version, error: ClientError { code, message } };
+                match failure.error.code == error_code::UNAVAILABLE {
+                    true => readers.refuse_view(failure),
+                    false => readers.fail_view(failure),
+                }
             }
         },
     }

@@ -25,7 +25,7 @@ use livejoin_cluster::Environment;
 use livejoin_protocol::Address;
 use livejoin_protocol::view::Availability;
 
-use super::links::{Health, Scope, SlowTransfer};
+use super::links::{Health, LinkSet, Scope, SlowTransfer};
 use super::views::StandbyState;
 use super::{Engines, LinkKey, ViewKey};
 
@@ -156,8 +156,13 @@ impl Moves {
         let view = &engines.views[key];
         let is_source_working = !has_source_failed && engines.links.get_engine_health(source) < Health::Lagging;
         let has_standby = find_standby_link(engines, key).is_some();
-        let needs_capacity =
-            view.get_head().is_some() && if has_standby { is_source_working } else { has_source_failed };
+        let is_draining = engines.links.selector.is_draining(engines.links[source].get_address());
+        // An engine without memory for a standby may still have some for a resume.
+        let must_refetch = is_draining
+            && view.find_standby(target).is_none_or(|standby| standby.state == StandbyState::Requested)
+            && lacks_standby_memory(&engines.links, target);
+        let needs_capacity = view.get_head().is_some()
+            && (must_refetch || if has_standby { is_source_working } else { has_source_failed });
         if needs_capacity && !has_capacity(engines, target) {
             self.waiting_views.entry(target).or_default().insert(key);
             return;
@@ -166,15 +171,28 @@ impl Moves {
             leave_failed_engine(engines, key, now);
             true
         } else if view.get_head().is_none() {
-            let should_move = route_health == Health::Healthy && is_link_usable(engines, key, target, now);
+            let should_move = route_health == Health::Healthy
+                && view.get_refusing_link() != Some(target)
+                && is_link_usable(engines, key, target, now);
             if should_move {
                 engines.get_readers(key).reopen_view(None);
             }
             should_move
+        } else if must_refetch {
+            engines.get_readers(key).reopen_view(None);
+            true
         } else {
             match view.find_standby(target).map(|standby| standby.state) {
-                None => return engines.views.request_standby(&mut engines.links, key, target),
-                Some(StandbyState::Requested) => return,
+                state @ (None | Some(StandbyState::Requested)) => {
+                    if state.is_none() {
+                        engines.views.request_standby(&mut engines.links, key, target);
+                    }
+                    // The target may run out of memory before the standby is open.
+                    if is_draining {
+                        self.request_retry(key);
+                    }
+                    return;
+                }
                 Some(StandbyState::Open { .. }) => {
                     let is_ready =
                         is_standby_current(engines, key, target) && is_link_usable(engines, key, target, now);
@@ -215,8 +233,16 @@ impl Moves {
             return;
         }
         let target = links.get_or_open_link(environment, &address);
+        let delays_drain =
+            view.get_standbys().iter().any(|it| links.selector.is_draining(links[it.link].get_address()));
+        if delays_drain {
+            self.request_retry(key);
+        }
         match view.find_standby(target).map(|standby| standby.state) {
             Some(StandbyState::Open { .. }) => views.close_other_standbys(links, key, Some(target)),
+            _ if delays_drain && lacks_standby_memory(links, target) => {
+                views.close_other_standbys(links, key, Some(target));
+            }
             Some(StandbyState::Requested) => {}
             None if !links[target].frontier.has_batch() => self.request_review(key),
             None if links[target].standbys.is_overloaded(view.get_spec().partition, environment.get_time()) => {
@@ -224,13 +250,18 @@ impl Moves {
             }
             // An engine defers the loads of a failed one, which usually returns. A drain waits for them, so its fetches start them.
             None if links.selector.get_availability(&address, view.get_spec()) == Availability::Current
-                || view.get_standbys().iter().any(|it| links.selector.is_draining(links[it.link].get_address())) =>
+                || delays_drain =>
             {
                 views.request_standby(links, key, target);
             }
             None => self.request_retry(key),
         }
     }
+}
+
+/// Returns whether an engine refuses standbys although it keeps up with the log, so that waiting for it may not help.
+fn lacks_standby_memory(links: &LinkSet, link: LinkKey) -> bool {
+    links[link].has_context() && !links[link].accepts_standbys() && !links.selector.is_busy(links[link].get_address())
 }
 
 fn has_capacity(Engines { links, .. }: &Engines, link: LinkKey) -> bool {
@@ -241,7 +272,11 @@ fn has_capacity(Engines { links, .. }: &Engines, link: LinkKey) -> bool {
 /// The next change of the routes requests a route again for a view that gets none here.
 fn open_unrouted_views(environment: &mut dyn Environment, engines: &mut Engines) {
     while let Some(key) = engines.views.pop_unrouted_view() {
-        if let Some(address) = engines.links.selector.get_route(engines.views[key].get_spec()).cloned() {
+        let (view, links) = (&engines.views[key], &mut engines.links);
+        let refusing_link = view.get_refusing_link().filter(|link| links.has_key(*link));
+        let alternative =
+            refusing_link.and_then(|link| links.selector.find_alternative(view.get_spec(), links[link].get_address()));
+        if let Some(address) = alternative.cloned().or_else(|| links.selector.get_route(view.get_spec()).cloned()) {
             let link = engines.links.get_or_open_link(environment, &address);
             engines.views.open_view(&mut engines.links, key, link);
         }

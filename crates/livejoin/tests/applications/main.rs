@@ -8,6 +8,8 @@ mod limits;
 #[cfg(target_os = "linux")]
 mod memory;
 mod mutations;
+#[cfg(target_os = "linux")]
+mod overload;
 mod routing;
 mod scale;
 #[path = "../support/mod.rs"]

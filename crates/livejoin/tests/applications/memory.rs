@@ -23,7 +23,7 @@ const QUERIES: &str = "
 -- name: newest_item
 SELECT id, length(body) FROM items WHERE team_id = :team_id ORDER BY id DESC LIMIT 1;";
 
-fn read_status_mib(process_id: u64, field_name: &str) -> usize {
+pub(crate) fn read_status_mib(process_id: u64, field_name: &str) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with(field_name)).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() >> 10

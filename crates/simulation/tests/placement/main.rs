@@ -1,5 +1,6 @@
 //! Which engine serves a partition, and when engines load the partitions that they gain.
 
+mod refusals;
 mod standbys;
 
 use std::time::Duration;

@@ -57,6 +57,8 @@ pub struct Cursor {
     /// Whether this view has been read for the subscription at `CursorStart::minimum_version`. If not,
     /// `CursorStart::is_active` is inherited from another view, and this one may not apply at that version.
     pub(super) is_bound_at_minimum_version: bool,
+    /// Whether an engine has refused its fetch for lack of memory since its last answer.
+    pub(super) is_refused: bool,
     pub(super) start: CursorStart,
     pub(super) state: CursorState,
     /// The view's link, while the cursor is *idle*: attached, with nothing to consume, and covered by the link's batches.
@@ -237,6 +239,7 @@ impl Cursor {
 
     /// An active guard fails instead if `answer` has no row.
     pub(super) fn become_attached(&mut self, version: Version, answer: Arc<Answer>) {
+        self.is_refused = false;
         self.state = match self.is_active_guard() && answer.change.row_count == 0 {
             true => CursorState::Failed(Failure::create_denial(version)),
             false => CursorState::Attached { version, answer: Some(answer) },

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod cursor;
+mod refusal;
 mod rewind;
 mod view_events;
 
@@ -71,6 +72,7 @@ impl CursorTable {
             index_in_view: context.views[view].get_cursors().len() as u32,
             role,
             is_bound_at_minimum_version: false,
+            is_refused: false,
             start,
             state: CursorState::Suspended { since: Version::INITIAL },
             idle_link: None,

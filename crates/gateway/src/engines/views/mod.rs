@@ -41,6 +41,8 @@ pub struct View {
     fetches: ViewFetches,
     /// Whether its latest move was from a link that lagged while it delivered bytes.
     has_left_congested_link: bool,
+    /// The link whose engine had no memory for its previous opening. The current one avoids it until it has an answer.
+    refusing_link: Option<LinkKey>,
 }
 
 impl View {
@@ -75,6 +77,10 @@ impl View {
 
     pub fn has_left_congested_link(&self) -> bool {
         self.has_left_congested_link
+    }
+
+    pub fn get_refusing_link(&self) -> Option<LinkKey> {
+        self.refusing_link
     }
 
     fn create_fetch(
@@ -156,6 +162,7 @@ impl ViewTable {
                 cursors: Vec::with_capacity(1),
                 fetches: ViewFetches::default(),
                 has_left_congested_link: false,
+                refusing_link: None,
             })
         })
     }
@@ -204,7 +211,13 @@ impl ViewTable {
     pub fn close_view(&mut self, links: &mut LinkSet, key: ViewKey) {
         if let Some(opening) = self.views[key].opening.take() {
             opening.close_on_link(links);
+            self.views[key].refusing_link = None;
         }
+    }
+
+    /// Must follow `close_view`.
+    pub fn set_refusing_link(&mut self, key: ViewKey, link: Option<LinkKey>) {
+        self.views[key].refusing_link = link;
     }
 
     pub fn get_opening_mut(&mut self, key: ViewKey) -> &mut Opening {

@@ -1,0 +1,96 @@
+//! Ends the live views of the largest tenants, where nothing else can give way.
+//!
+//! That is so when updates have grown the views beyond the pool, and when one tenant holds so much of it that the views of
+//! others are refused.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::Priority;
+use livejoin_dataflow::{Dataflow, Tenant, ViewId};
+
+use super::MemoryContext;
+use crate::fetches::Fetches;
+
+/// One round frees one part in this many of the pool. As much growth beyond the pool starts one without a reclamation.
+const ROUND_BYTES_DIVISOR: usize = 20;
+/// A tenant with one part in this many of the pool gives way to others. If all views have less, they are not the cause.
+const LARGE_SHARE_DIVISOR: usize = 4;
+/// An estimate visits every view, so one that has ended no view is repeated only after this time.
+const ESTIMATE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct TenantLimiter {
+    /// The use of the pool at the last round, if that was beyond its capacity.
+    round_used_bytes: usize,
+    next_estimate_at: Option<Instant>,
+}
+
+struct TenantViews {
+    tenant: Tenant,
+    bytes: usize,
+    /// With their bytes, the largest first.
+    views: Vec<(ViewId, usize)>,
+}
+
+impl TenantLimiter {
+    /// Returns whether a reclamation is needed.
+    pub fn limit_tenants(&mut self, context: &mut MemoryContext<'_>, fetches: &Fetches) -> bool {
+        let pool = context.pool;
+        let (used_bytes, capacity_bytes) = (pool.get_used_bytes(), pool.get_capacity_bytes());
+        let round_bytes = capacity_bytes / ROUND_BYTES_DIVISOR;
+        let is_full = !pool.has_room(Priority::Update);
+        self.round_used_bytes = self.round_used_bytes.min(used_bytes).max(capacity_bytes);
+        if !is_full && (pool.has_room(Priority::FirstResult) || fetches.iter_memory_waiters().next().is_none()) {
+            return false;
+        }
+        let is_due = context.is_reclaimed && self.next_estimate_at.is_none_or(|time| time <= context.now);
+        // The hydrations that have just ended may have caused the growth.
+        if context.has_ended_views {
+            self.round_used_bytes = used_bytes;
+        } else if is_due || used_bytes > self.round_used_bytes + round_bytes {
+            self.round_used_bytes = used_bytes;
+            self.next_estimate_at = Some(context.now + ESTIMATE_INTERVAL);
+            let mut tenants = list_tenant_views(&context.replica.dataflow);
+            let large_bytes_min = capacity_bytes / LARGE_SHARE_DIVISOR;
+            if !is_full {
+                tenants.truncate(1);
+                tenants.retain(|largest| fetches.iter_memory_waiters().any(|tenant| *tenant != largest.tenant));
+            }
+            if tenants.iter().map(|tenant| tenant.bytes).sum::<usize>() >= large_bytes_min {
+                end_largest_views(context, tenants, round_bytes + used_bytes.saturating_sub(capacity_bytes));
+            }
+        }
+        true
+    }
+}
+
+/// Returns the largest tenant first.
+fn list_tenant_views(dataflow: &Dataflow) -> Vec<TenantViews> {
+    let mut views_by_tenant = BTreeMap::<&Tenant, Vec<(ViewId, usize)>>::new();
+    for size in dataflow.estimate_view_sizes() {
+        views_by_tenant.entry(size.tenant).or_default().push((size.view, size.bytes));
+    }
+    let mut tenants = Vec::from_iter(views_by_tenant.into_iter().map(|(tenant, mut views)| {
+        views.sort_by_key(|(_, bytes)| Reverse(*bytes));
+        TenantViews { tenant: tenant.clone(), bytes: views.iter().map(|(_, bytes)| bytes).sum(), views }
+    }));
+    tenants.sort_by_key(|tenant| Reverse(tenant.bytes));
+    tenants
+}
+
+/// Ends views in the order of `tenants` until they have `excess_bytes`.
+fn end_largest_views(context: &mut MemoryContext<'_>, tenants: Vec<TenantViews>, mut excess_bytes: usize) {
+    for TenantViews { tenant, bytes: tenant_bytes, views } in tenants {
+        tracing::warn!(%tenant, tenant_bytes, "ending a tenant's largest views at the memory budget");
+        for (view, bytes) in views {
+            context.replica.dataflow.drop_view(view);
+            context.end_view(view, "this tenant's views were its largest");
+            excess_bytes = excess_bytes.saturating_sub(bytes);
+            if excess_bytes == 0 {
+                return;
+            }
+        }
+    }
+}
