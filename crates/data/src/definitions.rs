@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::name_lookups::NameLookups;
 use crate::names::ObjectName;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,8 +13,22 @@ pub struct Definitions {
     pub functions: Vec<FunctionDefinition>,
     /// Without it, no policy and no privilege is applied.
     pub subscriber: Option<Subscriber>,
-    /// A role may read all of a relation that has no entry for it.
+    /// With `lookups`, each role has an entry for each relation. Otherwise a missing entry permits everything.
     pub restrictions: Vec<Restriction>,
+    /// `None` if the definitions are those of `schema.sql`, or were stored by a source of protocol version 12.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lookups: Option<NameLookups>,
+    /// Why the text of a view, or of the policies of a table, cannot be inlined.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relation_problems: Vec<RelationProblem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelationProblem {
+    pub relation: ObjectName,
+    /// `None` for a view.
+    pub policy_name: Option<String>,
+    pub problem: String,
 }
 
 /// The role whose results clients get.
@@ -54,6 +69,9 @@ pub struct FunctionDefinition {
     pub search_path: Option<String>,
     /// The roles that lack `EXECUTE`.
     pub denied_roles: Vec<String>,
+    /// Such a function has a `problem`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_variadic: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,21 +109,41 @@ impl Definitions {
 
     /// Returns `queries_sql` and the SQL of every definition, for a search for the names that the queries can depend on.
     pub fn append_texts(&self, queries_sql: &str) -> String {
-        let mut texts = vec![queries_sql];
-        texts.extend(self.views.iter().map(|view| view.query.as_str()));
+        [vec![queries_sql], self.list_texts()].concat().join("\n;\n")
+    }
+
+    /// Returns each piece of SQL that the binder may read.
+    pub fn list_texts(&self) -> Vec<&str> {
+        let mut texts = Vec::from_iter(self.views.iter().map(|view| view.query.as_str()));
         for function in self.functions.iter().filter(|function| function.problem.is_none()) {
             texts.extend([function.body.as_str(), &function.return_type]);
             for parameter in function.parameters.iter().chain(&function.columns) {
                 texts.extend([&parameter.type_name].into_iter().chain(&parameter.default).map(String::as_str));
             }
         }
+        // The signature of an overload that cannot be inlined still takes part in the choice.
+        let signatures = self.functions.iter().filter(|it| it.problem.is_some()).flat_map(|it| &it.parameters);
+        texts.extend(signatures.map(|parameter| parameter.type_name.as_str()));
         let policies = self.restrictions.iter().flat_map(|restriction| restriction.policies.iter().flatten());
         texts.extend(policies.map(|policy| policy.condition.as_str()));
-        texts.join("\n;\n")
+        texts
+    }
+
+    /// Returns the schemas in which the queries' own unqualified names are found. It is empty without `lookups`.
+    pub fn list_query_schemas(&self) -> Vec<String> {
+        let Some(lookups) = &self.lookups else { return Vec::new() };
+        let role = self.subscriber.as_ref().map_or(&lookups.source_role, |subscriber| &subscriber.role);
+        lookups.list_searched_schemas(&lookups.search_path, role).expect("the source looks up each schema of its path")
+    }
+
+    /// Returns why the view `relation`, or else its policy `policy_name`, cannot be inlined.
+    pub fn find_relation_problem(&self, relation: &ObjectName, policy_name: Option<&str>) -> Option<&str> {
+        let mut problems = self.relation_problems.iter().filter(|it| it.policy_name.as_deref() == policy_name);
+        Some(&problems.find(|it| it.relation.is_named(&relation.list_qualified_parts()))?.problem)
     }
 
     pub fn find_restriction(&self, role: &str, relation: &ObjectName) -> Option<&Restriction> {
-        let parts = [relation.get_schema_name().to_owned(), relation.name.clone()];
+        let parts = relation.list_qualified_parts();
         self.restrictions.iter().find(|restriction| restriction.role == role && restriction.relation.is_named(&parts))
     }
 }

@@ -22,6 +22,7 @@ mod json;
 mod jsonb;
 mod key;
 mod mutations;
+mod name_lookups;
 mod names;
 mod numeric;
 mod prefetch;
@@ -48,7 +49,8 @@ pub use collation::{
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};
 pub use definitions::{
-    Definitions, FunctionDefinition, FunctionParameter, Policy, Restriction, Subscriber, ViewDefinition,
+    Definitions, FunctionDefinition, FunctionParameter, Policy, RelationProblem, Restriction, Subscriber,
+    ViewDefinition,
 };
 pub use dependency::Dependency;
 pub use error::{EvaluationError, TypeError, redact_operands};
@@ -62,6 +64,7 @@ pub use json::{append_json, append_json_row, append_json_string, parse_json};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
 pub use mutations::{ClientMutation, MUTATION_TABLE, get_mutation_table};
+pub use name_lookups::{BUILTIN_SCHEMA_NAME, NameLookups, NamedObjects, ObjectKind, expand_search_path};
 pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName, truncate_name};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};

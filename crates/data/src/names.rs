@@ -63,6 +63,10 @@ impl ObjectName {
         self.schema.as_deref().unwrap_or(DEFAULT_SCHEMA_NAME)
     }
 
+    pub fn list_qualified_parts(&self) -> [String; 2] {
+        [self.get_schema_name().to_owned(), self.name.clone()]
+    }
+
     /// Returns whether `parts`, which is a name with or without a schema, refers to this object.
     pub fn is_named(&self, parts: &[String]) -> bool {
         let is_same = |first: &str, second: &str| truncate_name(first) == truncate_name(second);

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::collation::TextCatalog;
 use crate::column_swaps::{RowVersionCounts, count_row_versions, mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
-use crate::definitions::read_definitions;
+use crate::definitions::{fill_template, format_name_array, read_definitions};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::{Generation, KnownExpressions};
@@ -156,15 +156,9 @@ pub(crate) enum CatalogScope {
     NamedTables,
 }
 
-/// Returns the words of `sql` in lower case. `catalog.sql` has the same definition of a word.
-pub(crate) fn list_words(sql: &str) -> BTreeSet<String> {
-    sql.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').map(str::to_ascii_lowercase).collect()
-}
-
 /// Replaces the placeholders `:event_trigger` and `:publication` in `sql`, and those named after an SQL file.
 pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
     sql.replace(":relation_revision", include_str!("relation_revision.sql"))
-        .replace(":search_path", include_str!("search_path.sql"))
         .replace(":generation", include_str!("generation.sql"))
         .replace(":event_trigger_revision", include_str!("event_trigger_revision.sql"))
         .replace(":event_trigger", &quote_literal(TRIGGER_NAME))
@@ -173,7 +167,9 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 
 /// Returns an SQL literal of a JSON object with the search path of `schema`, and the [schema, name] of its visible tables.
 fn format_table_bindings(schema: &Schema) -> String {
-    let names = Vec::from_iter(schema.names.iter().flat_map(|names| {
+    // A source of protocol version 12 has resolved the names for its own role instead of the subscribers'.
+    let is_for_reading_role = schema.definitions.subscriber.is_none() || schema.definitions.lookups.is_some();
+    let names = Vec::from_iter(schema.names.iter().filter(|_| is_for_reading_role).flat_map(|names| {
         let visible_tables = names.tables.iter().filter(|table| table.is_visible);
         visible_tables.map(|table| (names.absent_table_schemas.get(&table.name).or(table.schema.as_ref()), &table.name))
     }));
@@ -221,16 +217,18 @@ impl Catalog {
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
-        let mut definitions = read_definitions(connection, source).await?;
+        let (mut definitions, identifiers) = read_definitions(connection, source).await?;
         let source = &source.include_definitions(&definitions);
-        let words = serde_json::to_string(&list_words(&source.queries_sql)).expect("the words are strings");
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
-        let sql = expand_sql(include_str!("catalog.sql"), publication)
-            .replace(":skips_locked", &known_expressions.is_some().to_string())
-            .replace(":has_all_tables", &(scope == CatalogScope::AllTables).to_string())
-            .replace(":query_words", &quote_literal(&words))
-            .replace(":qualified_names", &quote_literal(&names))
-            .replacen(":table_bindings", &format_table_bindings(deployed.unwrap_or(&Schema::default())), 1);
+        let values = [
+            (":skips_locked", known_expressions.is_some().to_string()),
+            (":has_all_tables", (scope == CatalogScope::AllTables).to_string()),
+            (":identifiers", format_name_array(&identifiers)),
+            (":searched_schemas", format_name_array(definitions.list_query_schemas())),
+            (":qualified_names", quote_literal(&names)),
+            (":table_bindings", format_table_bindings(deployed.unwrap_or(&Schema::default()))),
+        ];
+        let sql = fill_template(&expand_sql(include_str!("catalog.sql"), publication), &values);
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         for CatalogColumn { generation, revision, .. } in catalog.tables.iter_mut().flat_map(|table| &mut table.columns)
         {
@@ -241,6 +239,9 @@ impl Catalog {
         // A table keeps the name that it was deployed with.
         for name in definitions.views.iter_mut().map(|view| &mut view.name) {
             name.is_visible &= !catalog.tables.iter().any(|it| it.sql_name.is_visible && it.sql_name.name == name.name);
+            if name.is_visible {
+                name.key.clone_from(&name.name);
+            }
         }
         catalog.definitions = definitions;
         mark_reused_names(connection, &mut catalog.tables).await?;
@@ -252,12 +253,11 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// Returns the ids of the enums whose names occur in `sql`, in any case and context.
-    pub fn list_named_enums(&self, sql: &str) -> BTreeSet<u32> {
+    /// Returns the ids of the enums whose names occur in the queries or their definitions, in any context.
+    pub fn list_named_enums(&self) -> BTreeSet<u32> {
         let types = self.tables.iter().flat_map(|table| &table.columns).map(|column| &column.data_type);
-        let names: BTreeMap<_, _> = types.filter_map(|it| Some((it.id, &it.enum_name.as_ref()?.name))).collect();
-        let sql = sql.to_ascii_lowercase().replace("\"\"", "\"");
-        names.into_iter().filter(|(_, name)| sql.contains(&name.to_ascii_lowercase())).map(|(id, _)| id).collect()
+        let is_named = |name: &SqlName| self.definitions.lookups.iter().any(|it| it.get_objects(&name.name).is_ok());
+        types.filter(|it| it.enum_name.as_ref().is_some_and(is_named)).map(|it| it.id).collect()
     }
 
     pub fn build_names(&self) -> Names {

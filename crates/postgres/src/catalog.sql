@@ -1,6 +1,5 @@
--- Describes the tables on the search path, those among the JSON array of [schema, name], and the
--- publication named :publication, as one JSON value. Unless :has_all_tables, it omits the tables whose name is a word that
--- the JSON array of the queries' words lacks.
+-- Describes as one JSON value the publication, and the tables whose schema and name are both identifiers of the queries or
+-- their definitions. Optionally, it adds all tables of the searched schemas, and those among the qualified names.
 --
 -- Revisions are built from object ids and the `xmin` of catalog rows, so that a change is noticed even after it has been
 -- reverted. `revision.rs` compares them.
@@ -23,9 +22,8 @@ WITH publication AS (
     FROM json_to_record(:table_bindings) bindings (search_path text, names json), json_array_elements(names) pair
     WHERE search_path = (TABLE role_path)
 ), visible (oid) AS (
-    SELECT DISTINCT ON (relname) c.oid FROM :search_path path
+    SELECT DISTINCT ON (relname) c.oid FROM unnest(:searched_schemas) WITH ORDINALITY path (name, rank)
     JOIN pg_namespace n ON nspname = path.name JOIN pg_class c ON relnamespace = n.oid
-    WHERE has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE
     ORDER BY relname, (nspname, relname) NOT IN (TABLE bound), rank
 ), locked (oid) AS (
     -- `pg_get_expr` would wait for these.
@@ -176,9 +174,8 @@ SELECT json_build_object(
                 coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count
             FROM member JOIN pg_class m ON m.oid = member.oid) tree
         WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition
-            AND (c.oid IN (TABLE visible) OR (n.nspname, c.relname) IN (
-                SELECT (pair ->> 0)::name, (pair ->> 1)::name FROM json_array_elements(:qualified_names) pair))
-            AND (:has_all_tables OR c.relname::text COLLATE "C" ~ '[^A-Za-z0-9_]'
-                OR lower(c.relname::text COLLATE "C") IN (SELECT json_array_elements_text(:query_words)))
+            AND (n.nspname = ANY(:identifiers) AND c.relname = ANY(:identifiers)
+                OR :has_all_tables AND (c.oid IN (TABLE visible) OR (n.nspname, c.relname) IN (
+                    SELECT (pair ->> 0)::name, (pair ->> 1)::name FROM json_array_elements(:qualified_names) pair)))
             AND n.nspname NOT IN ('pg_catalog', 'information_schema')
         ORDER BY c.relname, n.nspname))

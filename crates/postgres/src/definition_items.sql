@@ -3,12 +3,11 @@
     UNION ALL SELECT object_id, writer_xid, item FROM :dependency_rows, LATERAL (
         SELECT n.xmax, concat_ws(' ', n.oid, n.xmin) WHERE n.oid IS NOT NULL
         UNION ALL SELECT c.xmax, concat_ws(' ', c.oid, c.xmin) WHERE c.oid IS NOT NULL
-        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_class WHERE c.relkind = 'v' AND relname = name
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_rewrite WHERE c.relkind = 'v' AND ev_class = c.oid
         UNION ALL SELECT xmax, concat_ws(' ', attnum, xmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
             AND (c.relkind = 'v' OR attacl IS NOT NULL)
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = c.oid
-        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE kind = 'function' AND proname = name
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE kind = 'function' AND proname = name AND pronamespace = n.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_type WHERE kind = 'type' AND typname = name AND typnamespace = n.oid
         UNION ALL SELECT xmax, concat_ws(' ', roleid, member, xmin) FROM pg_auth_members WHERE kind = 'role' AND member = ANY(role_ids)
         UNION ALL SELECT xmax, concat_ws(' ', datdba, xmin) FROM pg_database WHERE kind = 'role' AND datname = current_database()

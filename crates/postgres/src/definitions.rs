@@ -1,9 +1,10 @@
 //! Reads the views, functions, policies and privileges that the queries can depend on.
 
-use livejoin_data::{Definitions, is_builtin_function};
-use livejoin_sql::ApplicationSource;
+use std::collections::BTreeSet;
 
-use crate::catalog::list_words;
+use livejoin_data::{Definitions, NameLookups, ObjectKind, expand_search_path, is_builtin_function, truncate_name};
+use livejoin_sql::{ApplicationSource, list_identifiers, list_query_identifiers};
+
 use crate::connection::{Connection, quote_literal};
 use crate::error::{Result, SourceError};
 
@@ -17,31 +18,71 @@ pub(crate) fn remove_comments(sql: &str) -> String {
     Vec::from_iter(sql.lines().filter(|line| !line.trim_start().starts_with("--"))).join("\n")
 }
 
-fn quote_role(role: Option<&String>) -> String {
-    format!("{}::name", role.map_or("NULL".to_owned(), |role| quote_literal(role)))
+pub(crate) fn format_name_array(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    let literals = Vec::from_iter(names.into_iter().map(|name| quote_literal(name.as_ref())));
+    format!("ARRAY[{}]::name[]", literals.join(", "))
 }
 
-/// Returns the definitions whose names occur in the queries of `source`, or in another one of them.
-pub(crate) async fn read_definitions(connection: &mut Connection, source: &ApplicationSource) -> Result<Definitions> {
-    let subscriber = source.parse_subscriber()?;
-    let role = subscriber.as_ref().map(|subscriber| &subscriber.role);
-    let template =
-        remove_comments(&include_str!("definitions.sql").replace(":search_path", include_str!("search_path.sql")));
-    let mut words = list_words(&source.queries_sql);
+fn get_lookups(definitions: &Definitions) -> &NameLookups {
+    definitions.lookups.as_ref().expect("definitions.sql selects the lookups")
+}
+
+/// Returns the identifiers of the texts of `definitions`, and the schemas of each search path for each role.
+fn list_definition_identifiers(definitions: &Definitions) -> BTreeSet<String> {
+    let lookups = get_lookups(definitions);
+    let mut identifiers = BTreeSet::from_iter(definitions.list_texts().into_iter().flat_map(list_identifiers));
+    let function_paths = definitions.functions.iter().filter_map(|function| function.search_path.as_ref());
+    for search_path in BTreeSet::from_iter(function_paths.chain([&lookups.search_path])) {
+        identifiers.extend(lookups.roles.iter().flat_map(|role| expand_search_path(search_path, role)));
+    }
+    identifiers
+}
+
+/// Looks up each identifier of the queries of `source`, and then those of the definitions that it finds, until none is
+/// new. Returns the definitions and those identifiers.
+pub(crate) async fn read_definitions(
+    connection: &mut Connection,
+    source: &ApplicationSource,
+) -> Result<(Definitions, BTreeSet<String>)> {
+    let mut subscriber = source.parse_subscriber()?;
+    let template = remove_comments(include_str!("definitions.sql"));
+    let role_sql = subscriber.as_ref().map_or("NULL".to_owned(), |it| quote_literal(&it.role)) + "::name";
+    let mut identifiers = list_query_identifiers(&source.queries_sql);
+    // Most databases have the default search path, and need no second round for it.
+    identifiers.extend(expand_search_path("\"$user\", public", subscriber.as_ref().map_or("", |it| &it.role)));
     loop {
-        let builtins = Vec::from_iter(words.iter().filter(|word| is_builtin_function(word)));
-        let values = [
-            (":words", quote_literal(&serde_json::json!(words).to_string())),
-            (":builtins", quote_literal(&serde_json::json!(builtins).to_string())),
-            (":role", quote_role(role)),
-        ];
-        let definitions: Definitions = connection.query_json(&fill_template(&template, &values)).await?;
-        let word_count = words.len();
-        words.extend(list_words(&definitions.append_texts("")));
-        if let (Some(role), None) = (role, &definitions.subscriber) {
-            return Err(SourceError::Setup(format!("role \"{role}\" of [row_level_security] does not exist")));
-        } else if words.len() == word_count {
-            return Ok(Definitions { subscriber, ..definitions });
+        let values = [(":identifiers", format_name_array(&identifiers)), (":role", role_sql.clone())];
+        let mut definitions: Definitions = connection.query_json(&fill_template(&template, &values)).await?;
+        if let Some(subscriber) = &mut subscriber {
+            let message = format!("role \"{}\" of [row_level_security] does not exist", subscriber.role);
+            // PostgreSQL truncates a long name.
+            subscriber.role = definitions.subscriber.take().ok_or(SourceError::Setup(message))?.role;
+        }
+        let identifier_count = identifiers.len();
+        identifiers.extend(list_definition_identifiers(&definitions));
+        if identifiers.len() == identifier_count {
+            return Ok((complete_names(Definitions { subscriber, ..definitions }), identifiers));
         }
     }
+}
+
+/// Sets what `definitions.sql` leaves open: the keys of the identifiers, and `ObjectName::is_visible`.
+fn complete_names(mut definitions: Definitions) -> Definitions {
+    if let Some(NameLookups { identifiers, .. }) = &mut definitions.lookups {
+        let entries = std::mem::take(identifiers).into_iter();
+        identifiers.extend(entries.map(|(name, objects)| (truncate_name(&name).to_owned(), objects)));
+    }
+    let (schema_names, lookups) = (definitions.list_query_schemas(), get_lookups(&definitions).clone());
+    let get_objects = |name: &str| lookups.get_objects(name).expect("an object is found by its name");
+    for name in definitions.views.iter_mut().map(|view| &mut view.name) {
+        let objects = get_objects(&name.name);
+        let first_schema = schema_names.iter().find(|it| objects.count_objects(ObjectKind::Relation, it) > 0);
+        name.is_visible = first_schema == name.schema.as_ref();
+    }
+    for name in definitions.functions.iter_mut().map(|function| &mut function.name) {
+        // `pg_catalog` comes first, also with a function that livejoin lacks.
+        name.is_visible = schema_names.iter().any(|it| it == name.get_schema_name())
+            && (is_builtin_function(&name.name) || !get_objects(&name.name).has_builtin_function);
+    }
+    definitions
 }

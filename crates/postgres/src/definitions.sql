@@ -1,61 +1,143 @@
--- Describes as `Definitions` the views, functions and restrictions whose names are among :words, for the role :role.
--- `definition_items.sql` watches the catalog rows that it reads.
-WITH word (word) AS (
-    SELECT json_array_elements_text(:words)
-), path AS (
-    SELECT n.oid, rank FROM :search_path path JOIN pg_namespace n ON nspname = path.name
+-- Describes as `Definitions` every object whose schema and name are among the identifiers, for the subscribers' role. All
+-- answers come from the rows of the statement's snapshot. `definition_items.sql` watches those that a query has used.
+-- `pg_has_role` and `has_table_privilege` would use caches, which can be older or newer than that snapshot.
+WITH RECURSIVE namespace AS (
+    SELECT * FROM pg_namespace WHERE nspname = ANY(:identifiers)
+), any_relation AS (
+    SELECT c.*, nspname FROM pg_class c JOIN namespace n ON n.oid = relnamespace WHERE relname = ANY(:identifiers)
 ), relation AS (
-    SELECT c.*, json_build_object(
-            'schema', nspname, 'name', relname, 'is_visible', is_visible,
-            'key', CASE WHEN is_visible THEN relname ELSE format('%I.%I', nspname, relname) END) AS name,
+    SELECT c.*,
+        json_build_object('schema', nspname, 'name', relname, 'is_visible', false, 'key', format('%I.%I', nspname, relname)) AS name,
         CASE WHEN relkind = 'v' AND NOT EXISTS (
             SELECT FROM pg_options_to_table(reloptions)
             WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END
-        ) THEN pg_get_userbyid(relowner) END AS view_owner
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
-        SELECT c.oid IS NOT DISTINCT FROM (
-            SELECT other.oid FROM pg_class other JOIN path ON path.oid = other.relnamespace
-            WHERE other.relname = c.relname ORDER BY rank LIMIT 1) AS is_visible) visibility
-    WHERE relkind IN ('r', 'p', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition
-        AND array_remove(regexp_split_to_array(lower(relname::text COLLATE "C"), '[^a-z0-9_]'), '') <@ ARRAY(TABLE word)
+        ) THEN (SELECT rolname FROM pg_roles WHERE oid = relowner) END AS view_owner
+    FROM any_relation c WHERE relkind IN ('r', 'p', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition
 ), function AS (
-    SELECT p.*, nspname, lanname, CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END AS owner
-    FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND prokind = 'f'
-        AND array_remove(regexp_split_to_array(lower(proname::text COLLATE "C"), '[^a-z0-9_]'), '') <@ ARRAY(TABLE word)
+    SELECT p.*, nspname, lanname, (SELECT rolname FROM pg_roles WHERE prosecdef AND oid = proowner) AS owner
+    FROM pg_proc p JOIN namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+    WHERE proname = ANY(:identifiers) AND p.oid >= 16384
 ), role AS (
-    SELECT * FROM pg_roles WHERE :role IS NOT NULL
-        AND rolname IN (SELECT :role UNION SELECT view_owner FROM relation UNION SELECT owner FROM function)
+    SELECT * FROM pg_roles WHERE rolname IN (
+        SELECT coalesce(:role, current_user) UNION SELECT view_owner FROM relation UNION SELECT owner FROM function)
+), role_group (role_id, group_id) AS (
+    -- Each role with itself, and with the roles whose privileges it inherits.
+    SELECT oid, oid FROM role
+    UNION SELECT role_id, roleid FROM role_group JOIN pg_roles member_role ON member_role.oid = group_id, LATERAL (
+        -- From PostgreSQL 16 on, each membership has its own option.
+        SELECT roleid FROM pg_auth_members m
+        WHERE member = group_id AND coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit)
+        UNION ALL SELECT 'pg_database_owner'::regrole::oid FROM pg_database
+        WHERE datname = current_database() AND datdba = group_id
+            AND (rolinherit OR current_setting('server_version_num')::int >= 160000)) memberships
+), reader AS (
+    -- The grantee 0 is PUBLIC.
+    SELECT role.*, group_ids || 0::oid AS grantee_ids,
+        rolsuper OR 'pg_read_all_data'::regrole = ANY(group_ids) AS reads_all,
+        'pg_write_all_data'::regrole = ANY(group_ids) AS writes_all
+    FROM role, LATERAL (SELECT ARRAY(SELECT group_id FROM role_group WHERE role_id = role.oid)) groups (group_ids)
+), schema_usage (namespace_id, role_name) AS (
+    SELECT n.oid, rolname FROM namespace n, reader WHERE reads_all OR writes_all OR EXISTS (
+        SELECT FROM aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
+        WHERE privilege_type = 'USAGE' AND grantee = ANY(grantee_ids))
+), secured_relation (role_name, relation_id, grantee_ids) AS (
+    SELECT rolname, c.oid, grantee_ids FROM reader, relation c
+    WHERE :role IS NOT NULL AND relrowsecurity AND NOT rolsuper AND NOT rolbypassrls
+        AND (relforcerowsecurity OR relowner <> ALL(grantee_ids))
+), applied_policy (role_name, policy_id) AS (
+    SELECT role_name, p.oid FROM secured_relation JOIN pg_policy p ON polrelid = relation_id
+    WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL AND polroles && grantee_ids
+), parsed (class_id, id, relation_id, tree) AS (
+    SELECT 'pg_rewrite'::regclass, r.oid, c.oid, ev_action::text
+    FROM relation c JOIN pg_rewrite r ON ev_class = c.oid WHERE relkind = 'v' AND ev_type = '1'
+    UNION ALL SELECT 'pg_policy'::regclass, oid, polrelid, polqual::text
+    FROM pg_policy WHERE oid IN (SELECT policy_id FROM applied_policy)
+    UNION ALL SELECT 'pg_proc'::regclass, oid, NULL, concat(prosqlbody, proargdefaults)
+    FROM function WHERE prokind = 'f' AND lanname = 'sql' AND (prosqlbody IS NOT NULL OR proargdefaults IS NOT NULL)
+), printed AS MATERIALIZED (
+    SELECT parsed.*, CASE class_id
+        WHEN 'pg_rewrite'::regclass THEN rtrim(pg_get_viewdef(relation_id), ';')
+        WHEN 'pg_policy'::regclass THEN (SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE oid = id)
+        ELSE pg_get_function_sqlbody(id) END AS text
+    FROM parsed
+), printed_problem (class_id, id, relation_id, problem) AS (
+    -- The text does not name the operator behind `IS DISTINCT FROM`, `NULLIF`, `CASE` or `USING`, or the function of a cast.
+    SELECT class_id, id, relation_id, 'it uses the user-defined ' || min(description)
+    FROM printed JOIN pg_depend ON classid = class_id AND objid = id, LATERAL (
+        SELECT pg_describe_object(refclassid, refobjid, 0)
+        WHERE refclassid = 'pg_operator'::regclass AND refobjid >= 16384 AND tree ~ format('\m%s\M', refobjid)
+        UNION ALL SELECT pg_describe_object('pg_cast'::regclass, oid, 0) FROM pg_cast
+        WHERE refclassid = 'pg_proc'::regclass AND oid >= 16384 AND castfunc = refobjid
+            AND tree ~ format(':funcid %s (:\w+ \w+ ){3}:funcformat [12]', refobjid)
+        -- The JSON functions and `||` look up the cast of an enum when they run.
+        UNION ALL SELECT pg_describe_object('pg_cast'::regclass, k.oid, 0)
+        FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_cast k ON castsource IN (t.oid, typelem, typbasetype)
+            JOIN pg_type source_type ON source_type.oid = castsource
+        WHERE refclassid = 'pg_class'::regclass AND attrelid = refobjid AND attnum = refobjsubid
+            AND source_type.typtype = 'e' AND castfunc <> 0
+            AND text ~ CASE casttarget WHEN 'json'::regtype THEN 'json\w*\(' WHEN 'text'::regtype THEN '\|\|' END
+    ) used (description)
+    GROUP BY class_id, id, relation_id
 )
 SELECT json_build_object(
     'subscriber', (SELECT json_build_object('role', rolname, 'setting_claims', '{}'::json) FROM role WHERE rolname = :role),
+    'lookups', json_build_object(
+        'source_role', current_user,
+        'search_path', (SELECT reset_val FROM pg_settings WHERE name = 'search_path'),
+        'roles', ARRAY(SELECT rolname FROM role),
+        'identifiers', (
+            SELECT json_object_agg(identifier, json_build_object(
+                'schema_users', (
+                    SELECT ARRAY(SELECT role_name FROM schema_usage WHERE namespace_id = n.oid)
+                    FROM namespace n WHERE nspname = identifier),
+                'relation_schemas', coalesce(relation_schemas, '{}'),
+                'function_schemas', coalesce(function_schemas, '{}'),
+                'type_schemas', ARRAY(
+                    SELECT nspname FROM pg_type JOIN namespace n ON n.oid = typnamespace WHERE typname = identifier ORDER BY 1),
+                'has_builtin_function', EXISTS (SELECT FROM pg_proc WHERE proname = identifier AND oid < 16384)))
+            FROM unnest(:identifiers) identifier
+            LEFT JOIN (SELECT relname, array_agg(nspname ORDER BY nspname) AS relation_schemas FROM any_relation GROUP BY 1) relations
+                ON relname = identifier
+            LEFT JOIN (SELECT proname, array_agg(nspname ORDER BY nspname) AS function_schemas FROM function GROUP BY 1) functions
+                ON proname = identifier)),
     'views', ARRAY(
         SELECT json_build_object(
             'name', name,
             'owner', view_owner,
-            'query', rtrim(pg_get_viewdef(c.oid), ';'),
+            'query', text,
             'column_names', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum))
-        FROM relation c WHERE relkind = 'v' ORDER BY name::text),
+        FROM relation c JOIN printed ON class_id = 'pg_rewrite'::regclass AND relation_id = c.oid
+        -- The text is NULL if the view was dropped after the snapshot, which the next catalog check finds.
+        WHERE text IS NOT NULL ORDER BY nspname, relname),
+    'relation_problems', ARRAY(
+        SELECT json_build_object('relation', name, 'policy_name', polname, 'problem', problem)
+        FROM printed_problem JOIN relation c ON c.oid = relation_id
+        LEFT JOIN pg_policy p ON class_id = 'pg_policy'::regclass AND p.oid = id
+        ORDER BY nspname, relname, polname),
     'functions', ARRAY(
         SELECT json_build_object(
-            'name', json_build_object(
-                'schema', nspname, 'name', proname, 'key', format('%I.%I', nspname, proname),
-                -- `pg_catalog` comes first, also with a function that livejoin lacks.
-                'is_visible', pronamespace IN (SELECT oid FROM path) AND (proname IN (SELECT json_array_elements_text(:builtins))
-                    OR NOT EXISTS (SELECT FROM pg_proc other WHERE other.proname = p.proname AND other.oid < 16384))),
+            'name', json_build_object('schema', nspname, 'name', proname, 'key', format('%I.%I', nspname, proname), 'is_visible', false),
             'parameters', coalesce(inputs, '[]'),
             'columns', coalesce(outputs, '[]'),
             'return_type', format_type(prorettype, NULL),
             'returns_set', proretset,
             'is_strict', proisstrict,
-            'body', CASE WHEN lanname = 'sql' THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc) ELSE '' END,
+            'is_variadic', provariadic <> 0,
+            'body', CASE WHEN lanname <> 'sql' THEN '' WHEN prosqlbody IS NULL THEN prosrc
+                ELSE coalesce((SELECT text FROM printed WHERE class_id = 'pg_proc'::regclass AND id = p.oid), '') END,
             'problem', CASE
                 WHEN lanname <> 'sql' THEN format('its language is %s, not sql', lanname)
                 WHEN proargmodes && '{b,v}' THEN 'it has a VARIADIC or INOUT parameter'
-                ELSE (SELECT 'it sets ' || min(option_name) FROM pg_options_to_table(proconfig) WHERE option_name <> 'search_path') END,
+                ELSE coalesce(
+                    (SELECT 'it sets ' || min(option_name) FROM pg_options_to_table(proconfig) WHERE option_name <> 'search_path'),
+                    (SELECT problem FROM printed_problem WHERE class_id = 'pg_proc'::regclass AND id = p.oid)) END,
             'owner', owner,
             'search_path', (SELECT option_value FROM pg_options_to_table(proconfig) WHERE option_name = 'search_path'),
-            'denied_roles', ARRAY(SELECT rolname FROM role WHERE NOT has_function_privilege(role.oid, p.oid, 'EXECUTE') ORDER BY 1))
+            'denied_roles', ARRAY(
+                SELECT rolname FROM reader WHERE :role IS NOT NULL AND NOT rolsuper AND NOT EXISTS (
+                    SELECT FROM aclexplode(coalesce(proacl, acldefault('f', proowner)))
+                    WHERE privilege_type = 'EXECUTE' AND grantee = ANY(grantee_ids))
+                ORDER BY 1))
         FROM function p, LATERAL (
             SELECT json_agg(parameter ORDER BY number) FILTER (WHERE NOT is_output) AS inputs,
                 json_agg(parameter ORDER BY number) FILTER (WHERE is_output) AS outputs
@@ -64,25 +146,23 @@ SELECT json_build_object(
                     'name', coalesce(proargnames[number], ''),
                     'type_name', format_type(type_id, NULL),
                     'default', pg_get_function_arg_default(p.oid, number::int))) details (is_output, parameter)) parameters
-        ORDER BY nspname, proname, proargtypes::text),
+        WHERE prokind = 'f' ORDER BY nspname, proname, proargtypes::text),
     'restrictions', ARRAY(
         SELECT json_build_object(
-            'role', rolname, 'relation', name, 'readable_columns', readable_columns, 'policies', policies,
-            'lacks_schema_usage', lacks_schema_usage)
-        FROM role r, relation c, LATERAL (SELECT
-            NOT has_schema_privilege(r.oid, relnamespace, 'USAGE') AS lacks_schema_usage,
-            CASE WHEN NOT has_table_privilege(r.oid, c.oid, 'SELECT') THEN ARRAY(
-                SELECT attname FROM pg_attribute
-                WHERE attrelid = c.oid AND attnum > 0 AND has_column_privilege(r.oid, c.oid, attnum, 'SELECT') ORDER BY attnum
-            ) END AS readable_columns,
-            CASE WHEN relrowsecurity AND NOT rolsuper AND NOT rolbypassrls
-                AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE')) THEN ARRAY(
-                SELECT json_build_object(
-                    'name', polname, 'is_restrictive', NOT polpermissive, 'condition', pg_get_expr(polqual, polrelid))
-                FROM pg_policy
-                WHERE polrelid = c.oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL AND EXISTS (
-                    SELECT FROM unnest(polroles) id WHERE CASE id WHEN 0 THEN true ELSE pg_has_role(r.oid, id, 'USAGE') END)
-                ORDER BY polname
-            ) END AS policies) restriction
-        WHERE lacks_schema_usage OR readable_columns IS NOT NULL OR policies IS NOT NULL
-        ORDER BY rolname, name::text))
+            'role', rolname,
+            'relation', name,
+            'lacks_schema_usage', (relnamespace, rolname) NOT IN (TABLE schema_usage),
+            'readable_columns', CASE WHEN NOT reads_all AND NOT EXISTS (
+                SELECT FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
+                WHERE privilege_type = 'SELECT' AND grantee = ANY(grantee_ids)
+            ) THEN ARRAY(
+                SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND EXISTS (
+                    SELECT FROM aclexplode(attacl) WHERE privilege_type = 'SELECT' AND grantee = ANY(grantee_ids))
+                ORDER BY attnum) END,
+            'policies', CASE WHEN (rolname, c.oid) IN (SELECT role_name, relation_id FROM secured_relation) THEN ARRAY(
+                SELECT json_build_object('name', polname, 'is_restrictive', NOT polpermissive, 'condition', coalesce(text, ''))
+                FROM pg_policy p JOIN printed ON class_id = 'pg_policy'::regclass AND id = p.oid
+                WHERE polrelid = c.oid AND (rolname, p.oid) IN (TABLE applied_policy)
+                ORDER BY polname) END)
+        FROM reader, relation c WHERE :role IS NOT NULL
+        ORDER BY rolname, nspname, relname))

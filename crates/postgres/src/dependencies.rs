@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use livejoin_data::Dependency;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::connection::{Connection, format_id_array, quote_literal};
-use crate::definitions::{fill_template, remove_comments};
+use crate::connection::{Connection, format_id_array};
+use crate::definitions::{fill_template, format_name_array, remove_comments};
 use crate::error::Result;
 use crate::mapping::Mapping;
 
@@ -78,9 +78,7 @@ impl WatchedDependencies {
             Dependency::Function(schema, name) => ["function", schema, name],
             Dependency::Type(schema, name) => ["type", schema, name],
         });
-        let format_column = |index: usize| {
-            format!("ARRAY[{}]::name[]", Vec::from_iter(rows.clone().map(|row| quote_literal(row[index]))).join(", "))
-        };
+        let format_column = |index: usize| format_name_array(rows.clone().map(|row| row[index]));
         let arrays = [format_id_array(self.list_object_ids()), format_column(0), format_column(1), format_column(2)];
         remove_comments(include_str!("dependencies.sql")).replace(":dependencies", &arrays.join(", "))
     }

@@ -95,6 +95,8 @@ pub(crate) fn compile_generation_expression(
     generation.find_problem().map_or(Ok(()), Err)?;
     let sql = generation.get_expression();
     let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", upstream.qualified_name);
+    // The value depends on no policy or privilege of the subscribers.
+    let schema = &Schema { definitions: Arc::default(), ..Schema::clone(schema) };
     let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.message)?;
     let plan = &application.list_queries()[0].plan;
     let expression = resolve_variable(&plan.root, plan.output[0], table);

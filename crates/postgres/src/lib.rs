@@ -30,6 +30,7 @@ mod generated;
 mod indexed_columns;
 mod interval_modifier;
 mod large_rows;
+mod legacy_names;
 mod mapping;
 #[cfg(test)]
 mod mapping_tests;

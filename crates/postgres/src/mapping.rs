@@ -19,6 +19,7 @@ use crate::error::{Result, SourceError};
 use crate::generated::compile_generation_expression;
 use crate::indexed_columns::list_key_columns;
 use crate::interval_modifier::IntervalModifier;
+use crate::legacy_names::list_legacy_refusals;
 use crate::revision::TableRevision;
 use crate::settings::UpstreamSettings;
 
@@ -89,6 +90,7 @@ impl Mapping {
         let used_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
         let unrestricted_queries = list_unrestricted_queries(source, &application)?.into_iter();
         schema.query_refusals.extend(unrestricted_queries.map(|(name, error)| (name, error.message)));
+        schema.query_refusals.extend(list_legacy_refusals(&application));
         // A standby follows every stream of the schema, so an unused table gets only one.
         for table in schema.tables.iter_mut().filter(|table| !used_ids.contains(&table.id)) {
             table.partition_column = None;
@@ -114,7 +116,7 @@ impl Mapping {
         Ok(Self {
             application,
             tables,
-            named_enum_ids: catalog.list_named_enums(&catalog.definitions.append_texts(&source.queries_sql)),
+            named_enum_ids: catalog.list_named_enums(),
             publication: catalog
                 .publication
                 .map(|it| Publication { is_complete: it.is_complete && !is_filtered, ..it }),

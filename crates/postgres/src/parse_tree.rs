@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::connection::{Connection, wrap_in_role_path};
+use crate::connection::{Connection, wrap_in_path};
 use crate::error::{Result, SourceError};
 
 const PRINT_SETTINGS_SQL: &str =
@@ -25,21 +25,21 @@ pub(crate) struct UsedIds {
     pub column_type_ids: BTreeSet<u32>,
 }
 
-/// Has PostgreSQL analyze `statement` on the role's `search_path`, without running any part of it.
-pub(crate) async fn analyze_statement(connection: &mut Connection, statement: &str) -> Result<()> {
-    connection.execute(&build_prepare_sql(statement)).await.map(drop)
+/// Has PostgreSQL analyze `statement` on `search_path`, without running any part of it.
+pub(crate) async fn analyze_statement(connection: &mut Connection, search_path: &str, statement: &str) -> Result<()> {
+    connection.execute(&build_prepare_sql(search_path, statement)).await.map(drop)
 }
 
 /// As `analyze_statement`, and returns the result. `connection` must not be in a transaction.
-pub(crate) async fn read_used_ids(connection: &mut Connection, statement: &str) -> Result<UsedIds> {
-    let sql = format!("{PRINT_SETTINGS_SQL}; {}", build_prepare_sql(statement));
+pub(crate) async fn read_used_ids(connection: &mut Connection, search_path: &str, statement: &str) -> Result<UsedIds> {
+    let sql = format!("{PRINT_SETTINGS_SQL}; {}", build_prepare_sql(search_path, statement));
     let details = connection.execute_with_log_details(&sql).await?;
     let tree = details.iter().find(|detail| detail.starts_with(SELECT_PREFIX));
     Ok(parse_used_ids(tree.ok_or_else(|| SourceError::Response("debug_print_parse has sent no tree".to_owned()))?))
 }
 
-fn build_prepare_sql(statement: &str) -> String {
-    wrap_in_role_path(&format!("PREPARE livejoin_query AS {statement}; DEALLOCATE livejoin_query"))
+fn build_prepare_sql(search_path: &str, statement: &str) -> String {
+    wrap_in_path(search_path, &format!("PREPARE livejoin_query AS {statement}; DEALLOCATE livejoin_query"))
 }
 
 /// A name in `tree` has its spaces escaped, and a constant is printed as bytes.

@@ -1,4 +1,5 @@
-//! Refuses a query for which PostgreSQL chooses a user-defined function, operator, cast or type over a built-in one.
+//! Refuses a query for which PostgreSQL chooses a user-defined function, operator, cast or type over a built-in one, in its
+//! own text or in a function's body that is a string.
 //!
 //! The choice depends on argument types and the search path, so PostgreSQL makes it: the query becomes a temporary
 //! view, in a transaction that is rolled back, and `pg_depend` lists what the view uses. If an event trigger or a missing
@@ -8,11 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_sql::Application;
+use livejoin_sql::{Application, UpstreamStatement};
+use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::catalog::list_words;
-use crate::connection::{Connection, format_id_array, quote_literal, wrap_in_role_path};
+use crate::connection::{Connection, format_id_array, quote_identifier, quote_literal, wrap_in_path};
+use crate::definitions::{fill_template, format_name_array};
 use crate::error::{Result, SourceError};
 use crate::parse_tree::{UsedIds, analyze_statement, read_used_ids};
 use crate::setup::LOCK_NOT_AVAILABLE;
@@ -40,6 +42,9 @@ const USED_OBJECTS_SQL: &str = "
                 AND casttarget IN ('json'::regtype, 'text'::regtype))
         ORDER BY 1))";
 
+/// The operators that syntax such as `IN`, `BETWEEN`, `LIKE`, `NULLIF` or a declared filter uses without their names.
+const IMPLICIT_OPERATORS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"];
+
 const BATCH_QUERY_COUNT_MAX: usize = 64;
 const CACHED_TREE_COUNT_MAX: usize = 4096;
 
@@ -50,8 +55,43 @@ const INSUFFICIENT_PRIVILEGE: &str = "42501";
 pub(crate) struct ShadowingReport {
     /// By the name of the query.
     pub refusals: BTreeMap<String, String>,
-    /// The queries that were not tested, because `lock_timeout` expired, each with that error.
-    pub lock_errors: BTreeMap<String, SourceError>,
+    /// The queries that were not tested, because `lock_timeout` expired.
+    pub locked_query_names: BTreeSet<String>,
+    lock_error: Option<SourceError>,
+}
+
+/// A row of `shadowing.sql`.
+#[derive(Clone, PartialEq, Deserialize)]
+struct Candidate {
+    class: u32,
+    id: u32,
+    /// `None` for a cast.
+    name: Option<String>,
+    /// Its schema, if the source's role lacks `USAGE` on it. PostgreSQL then ignores the candidate in a test.
+    unusable_schema: Option<String>,
+}
+
+/// The overloads on one search path.
+#[derive(Clone, PartialEq, Deserialize)]
+struct PathOverloads {
+    /// The value for a `SET` statement.
+    #[serde(skip)]
+    search_path: String,
+    candidates: Vec<Candidate>,
+    has_unusable_schema: bool,
+}
+
+impl Candidate {
+    fn may_apply_to(&self, statement: &UpstreamStatement) -> bool {
+        self.name.as_deref().is_none_or(|name| IMPLICIT_OPERATORS.contains(&name) || statement.symbols.contains(name))
+    }
+}
+
+impl ShadowingReport {
+    fn refuse_queries(&mut self, query_names: &[&String], statement: &UpstreamStatement, problem: &str) {
+        let prefix = statement.function_name.as_ref().map(|name| format!("in function {name}: ")).unwrap_or_default();
+        self.refusals.extend(query_names.iter().map(|&name| (name.clone(), format!("{prefix}{problem}"))));
+    }
 }
 
 #[derive(Default)]
@@ -60,24 +100,28 @@ pub(crate) struct ShadowingCheck {
     skips_parse_trees: bool,
     /// Changes with the definitions of the queries' tables.
     catalog_revision: String,
-    /// The class and id of each result of `CANDIDATES_SQL`.
-    candidates: Vec<(u32, u32)>,
-    /// By the hash of the statement. Each repeated test would write the trees to PostgreSQL's log again.
+    /// By the schemas of a search path.
+    overloads: BTreeMap<Vec<String>, PathOverloads>,
+    /// By the hash of the search path and the statement. Each repeated test would write the trees to PostgreSQL's log again.
     cached_trees: BTreeMap<u128, UsedIds>,
-    /// The keys of `ShadowingReport::lock_errors` in the newest report.
+    /// `ShadowingReport::locked_query_names` of the newest report.
     pub untested_query_names: BTreeSet<String>,
 }
 
-/// Returns `overload_items.sql` for the queries in `queries_sql`.
-pub(crate) async fn build_overload_items_sql(connection: &mut Connection, queries_sql: &str) -> Result<String> {
-    let words = quote_literal(&Vec::from_iter(list_words(queries_sql)).join(" "));
+/// Returns `overload_items.sql` for the queries of `applications` and their definitions.
+pub(crate) async fn build_overload_items_sql(
+    connection: &mut Connection,
+    applications: impl Iterator<Item = &Application>,
+) -> Result<String> {
+    let lookups = applications.filter_map(|application| application.get_schema().definitions.lookups.as_ref());
+    let words = format_name_array(BTreeSet::from_iter(lookups.flat_map(|lookups| lookups.identifiers.keys())));
     let sql = format!(
         "SELECT json_build_array(
             ARRAY(SELECT word FROM unnest(words) word WHERE word IN ({KEYWORD_FUNCTIONS_SQL})
                 OR EXISTS (SELECT FROM pg_proc WHERE proname = word AND oid < 16384))::text,
             ARRAY(SELECT typname FROM pg_type WHERE typname = ANY(words) AND oid < 16384)::text,
             ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')::text)
-        FROM CAST(string_to_array({words}, ' ') AS name[]) words"
+        FROM CAST({words} AS name[]) words"
     );
     let [function_names, type_names, base_type_ids]: [String; 3] = connection.query_json(&sql).await?;
     Ok(include_str!("overload_items.sql")
@@ -101,8 +145,8 @@ impl ShadowingCheck {
 
     /// Fails with one line per query that uses such an object. `connection` must not be in a transaction.
     pub async fn check_queries(&mut self, connection: &mut Connection, application: &Application) -> Result<()> {
-        let ShadowingReport { refusals, mut lock_errors } = self.inspect_queries(connection, application).await?;
-        if let Some((_, error)) = lock_errors.pop_first() {
+        let ShadowingReport { refusals, lock_error, .. } = self.inspect_queries(connection, application).await?;
+        if let Some(error) = lock_error {
             return Err(error);
         }
         let lines = Vec::from_iter(refusals.iter().map(|(name, problem)| format!("query \"{name}\": {problem}")));
@@ -117,53 +161,105 @@ impl ShadowingCheck {
     ) -> Result<ShadowingReport> {
         let mut report = ShadowingReport::default();
         self.untested_query_names.clear();
-        self.read_candidates(connection).await?;
-        if self.candidates.is_empty() {
-            return Ok(report);
+        // By search path and statement: the queries that depend on it.
+        let mut statements: BTreeMap<_, BTreeMap<_, Vec<_>>> = BTreeMap::new();
+        for (query, statement) in application.list_queries().iter().zip(application.list_statements()) {
+            for statement in application.list_body_statements(query).into_iter().chain([statement]) {
+                let path_statements = statements.entry(statement.searched_schemas.clone()).or_default();
+                path_statements.entry(statement).or_default().push(&query.name);
+            }
         }
-        let names = application.list_queries().iter().map(|query| &query.name);
-        let queries = Vec::from_iter(names.zip(application.list_statements()));
-        let mut batches = Vec::from_iter(queries.chunks(BATCH_QUERY_COUNT_MAX));
+        for (schema_names, statements) in statements {
+            let overloads = self.read_overloads(connection, schema_names).await?;
+            if !overloads.candidates.is_empty() {
+                self.inspect_statements(connection, &overloads, statements, &mut report).await?;
+            }
+        }
+        self.untested_query_names.clone_from(&report.locked_query_names);
+        Ok(report)
+    }
+
+    /// Each of `statements` has the names of its queries.
+    async fn inspect_statements(
+        &mut self,
+        connection: &mut Connection,
+        overloads: &PathOverloads,
+        statements: BTreeMap<UpstreamStatement, Vec<&String>>,
+        report: &mut ShadowingReport,
+    ) -> Result<()> {
+        let mut tested = Vec::new();
+        for (statement, names) in &statements {
+            let mut candidates = overloads.candidates.iter().filter(|candidate| candidate.may_apply_to(statement));
+            if let Some(schema_name) = candidates.clone().find_map(|candidate| candidate.unusable_schema.as_deref()) {
+                let schema_name = quote_identifier(schema_name);
+                let problem = format!(
+                    "schema {schema_name} overloads a built-in function or operator, and the source's role cannot test \
+                     whether PostgreSQL uses that; run GRANT USAGE ON SCHEMA {schema_name} TO ..."
+                );
+                report.refuse_queries(names, statement, &problem);
+            // The test of a body needs `USAGE` on the schemas that it names, so it is avoided where possible.
+            } else if statement.function_name.is_none() || candidates.next().is_some() {
+                tested.push((statement, names));
+            }
+        }
+        let mut batches = Vec::from_iter(tested.chunks(BATCH_QUERY_COUNT_MAX));
         while let Some(batch) = batches.pop() {
-            let tests = batch.iter().map(|(_, statement)| format!("EXISTS (SELECT FROM ({statement}) result)"));
-            let statement = format!("SELECT ARRAY[{}]", Vec::from_iter(tests).join(", "));
-            match (self.list_used_objects(connection, &statement).await, batch) {
+            let tests = batch.iter().map(|(statement, _)| format!("EXISTS (SELECT FROM ({}) result)", statement.sql));
+            let sql = format!("SELECT ARRAY[{}]", Vec::from_iter(tests).join(", "));
+            match (self.list_used_objects(connection, overloads, &sql).await, batch) {
                 (Ok(objects), _) if objects.is_empty() => {}
                 (Err(error), _) if !is_statement_error(&error) => return Err(error),
-                (Err(error), [(name, _)]) if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) => {
-                    report.lock_errors.insert(name.to_string(), error);
+                (Err(error), [(_, names)]) if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) => {
+                    report.locked_query_names.extend(names.iter().map(|&name| name.clone()));
+                    report.lock_error = Some(error);
                 }
-                (result, [(name, _)]) => {
-                    report.refusals.extend(describe_problem(result)?.map(|it| (name.to_string(), it)))
+                (result, [(statement, names)]) => {
+                    let must_be_valid = statement.function_name.is_some() || overloads.has_unusable_schema;
+                    if let Some(problem) = describe_problem(result, must_be_valid)? {
+                        report.refuse_queries(names, statement, &problem);
+                    }
                 }
                 _ => batches.extend(batch.chunks(batch.len().div_ceil(2))),
             }
         }
-        self.untested_query_names.extend(report.lock_errors.keys().cloned());
-        Ok(report)
-    }
-
-    async fn read_candidates(&mut self, connection: &mut Connection) -> Result<()> {
-        let candidates_sql = include_str!("shadowing.sql").replace(":keyword_functions", KEYWORD_FUNCTIONS_SQL);
-        let sql = format!(
-            "SELECT coalesce(json_agg(ARRAY[class::oid::bigint, id::bigint] ORDER BY class, id), '[]')
-            FROM ({candidates_sql}) candidate"
-        );
-        let candidates = connection.query_json_on_role_path(&sql).await?;
-        if self.candidates != candidates || self.cached_trees.len() >= CACHED_TREE_COUNT_MAX {
-            self.cached_trees.clear();
-        }
-        self.candidates = candidates;
         Ok(())
     }
 
+    async fn read_overloads(
+        &mut self,
+        connection: &mut Connection,
+        schema_names: Vec<String>,
+    ) -> Result<PathOverloads> {
+        let values = [
+            (":schema_names", format_name_array(&schema_names)),
+            (":keyword_functions", KEYWORD_FUNCTIONS_SQL.to_owned()),
+        ];
+        let search_path = Vec::from_iter(schema_names.iter().map(|name| quote_identifier(name))).join(", ");
+        let sql = fill_template(include_str!("shadowing.sql"), &values);
+        let overloads = PathOverloads {
+            search_path: search_path.clone(),
+            ..connection.query_json_on_path(&search_path, &sql).await?
+        };
+        let has_changed = self.overloads.insert(schema_names, overloads.clone()).is_some_and(|old| old != overloads);
+        if has_changed || self.cached_trees.len() >= CACHED_TREE_COUNT_MAX {
+            self.cached_trees.clear();
+        }
+        Ok(overloads)
+    }
+
     /// Returns the descriptions of the candidates that `statement` uses.
-    async fn list_used_objects(&mut self, connection: &mut Connection, statement: &str) -> Result<Vec<String>> {
-        let hash = xxh3_128(statement.as_bytes());
+    async fn list_used_objects(
+        &mut self,
+        connection: &mut Connection,
+        overloads: &PathOverloads,
+        statement: &str,
+    ) -> Result<Vec<String>> {
+        let search_path = &overloads.search_path;
+        let view_sql = wrap_in_path(search_path, &format!("CREATE TEMPORARY VIEW livejoin_query AS {statement}"));
+        let hash = xxh3_128(view_sql.as_bytes());
         if !self.cached_trees.contains_key(&hash) {
-            let view_sql = wrap_in_role_path(&format!("CREATE TEMPORARY VIEW livejoin_query AS {statement}"));
             let result = match connection.execute(&format!("BEGIN READ WRITE; {view_sql}")).await {
-                Ok(_) => self.describe_candidates(connection, VIEW_DEPENDENCIES_SQL).await,
+                Ok(_) => overloads.describe_candidates(connection, VIEW_DEPENDENCIES_SQL).await,
                 Err(error) if is_statement_error(&error) => Err(error),
                 Err(error) => return Err(error),
             };
@@ -173,21 +269,22 @@ impl ShadowingCheck {
                 return result;
             }
             if self.skips_parse_trees {
-                return analyze_statement(connection, statement).await.map(|()| Vec::new());
+                return analyze_statement(connection, search_path, statement).await.map(|()| Vec::new());
             }
-            self.cached_trees.insert(hash, read_used_ids(connection, statement).await?);
+            self.cached_trees.insert(hash, read_used_ids(connection, search_path, statement).await?);
         }
-        self.describe_candidates(connection, &build_tree_dependencies_sql(&self.cached_trees[&hash])).await
+        overloads.describe_candidates(connection, &build_tree_dependencies_sql(&self.cached_trees[&hash])).await
     }
+}
 
+impl PathOverloads {
     /// `dependencies_sql` defines `used` and `column_type`.
     async fn describe_candidates(&self, connection: &mut Connection, dependencies_sql: &str) -> Result<Vec<String>> {
-        let classes = format_id_array(self.candidates.iter().map(|(class, _)| *class));
-        let ids = format_id_array(self.candidates.iter().map(|(_, id)| *id));
+        let classes = format_id_array(self.candidates.iter().map(|candidate| candidate.class));
+        let ids = format_id_array(self.candidates.iter().map(|candidate| candidate.id));
         let candidate_sql = format!("candidate (class, id) AS (SELECT unnest({classes}), unnest({ids}))");
-        connection
-            .query_json_on_role_path(&format!("WITH {candidate_sql}, {dependencies_sql} {USED_OBJECTS_SQL}"))
-            .await
+        let sql = format!("WITH {candidate_sql}, {dependencies_sql} {USED_OBJECTS_SQL}");
+        connection.query_json_on_path(&self.search_path, &sql).await
     }
 }
 
@@ -208,8 +305,9 @@ fn build_tree_dependencies_sql(ids: &UsedIds) -> String {
     )
 }
 
-/// Returns why a query is refused, from its `result` of `list_used_objects`.
-fn describe_problem(result: Result<Vec<String>>) -> Result<Option<String>> {
+/// Returns why a query is refused, from its `result` of `list_used_objects`. With `must_be_valid`, an error of the
+/// test does not prove that the statement fails for subscribers too.
+fn describe_problem(result: Result<Vec<String>>, must_be_valid: bool) -> Result<Option<String>> {
     match result {
         Ok(objects) => Ok(Some(format!(
             "PostgreSQL uses the user-defined {}, which livejoin cannot run; qualify the function or type with \
@@ -223,9 +321,9 @@ fn describe_problem(result: Result<Vec<String>>) -> Result<Option<String>> {
                  query uses: {error}"
             ))),
             // PostgreSQL has no result that could differ, as when a column is only declared as text.
-            Some(state) if state.starts_with("42") => Ok(None),
-            // The classes "feature not supported" and "data exception", which recur for this query alone.
-            Some(state) if state.starts_with("0A") || state.starts_with("22") => {
+            Some(state) if state.starts_with("42") && !must_be_valid => Ok(None),
+            // These classes of errors recur for this query alone.
+            Some(state) if ["0A", "22", "3F", "42"].iter().any(|class| state.starts_with(class)) => {
                 Ok(Some(format!("PostgreSQL cannot analyze it, perhaps because of a user-defined overload: {error}")))
             }
             _ => Err(error),

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use livejoin_data::{Schema, Table, truncate_name};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
+use crate::query_file::split_queries;
+use crate::source::strip_byte_order_mark;
+use crate::tokens::{Cursor, fold_identifier, join_name, tokenize_without_whitespace};
 
 /// Returns the `Table::name` that the dot-separated `parts` refer to. The table may be an unsupported one, or a view.
 pub(crate) fn find_table_key(schema: &Schema, parts: &[String]) -> Option<String> {
@@ -44,4 +46,20 @@ pub(crate) fn list_identifier_pairs(sql: &str) -> BTreeSet<[String; 2]> {
     let tokens = tokenize_without_whitespace(sql).unwrap_or_default();
     let windows = tokens.windows(3).filter(|window| window[1].token == Token::Period);
     windows.filter_map(|window| Cursor::new(window).read_name_parts().ok()?.try_into().ok()).collect()
+}
+
+pub(crate) fn collect_identifiers(tokens: &[TokenWithSpan]) -> BTreeSet<String> {
+    let words = tokens.iter().filter_map(|it| if let Token::Word(word) = &it.token { Some(word) } else { None });
+    words.map(|word| fold_identifier(&word.value, word.quote_style)).collect()
+}
+
+/// Returns the identifiers and keywords of `sql` as the binder reads them, except that it truncates long ones.
+pub fn list_identifiers(sql: &str) -> BTreeSet<String> {
+    collect_identifiers(&tokenize_without_whitespace(sql).unwrap_or_default())
+}
+
+/// As [`list_identifiers`], for the contents of `queries.sql`. It includes the declared filters and orders.
+pub fn list_query_identifiers(queries_sql: &str) -> BTreeSet<String> {
+    let texts = split_queries(strip_byte_order_mark(queries_sql)).unwrap_or_default();
+    texts.iter().flat_map(|text| collect_identifiers(&text.tokens)).collect()
 }

@@ -11,7 +11,7 @@ use livejoin_progress::ProtocolVersion;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::binder::{BoundStatement, DEFINITION_LINE_MIN, TokenProjection, bind_statement};
+use crate::binder::{BoundStatement, DEFINITION_LINE_MIN, TokenProjection, UsedLookups, bind_statement};
 use crate::error::{Result, SqlError, abbreviate_text, format_suggestion};
 use crate::fingerprint::{combine_fingerprints, compute_binding_hash, compute_fingerprint, compute_signature_hash};
 use crate::guard::check_optional_claim;
@@ -68,6 +68,8 @@ pub struct Query {
     pub(crate) unqualified_table_locations: BTreeSet<sqlparser::tokenizer::Location>,
     /// See `BoundStatement::token_projections`.
     pub(crate) token_projections: BTreeMap<String, TokenProjection>,
+    /// See [`UsedLookups::string_bodies`].
+    pub(crate) string_bodies: BTreeSet<(usize, Vec<String>)>,
     partition_count: u32,
     cluster_version: ProtocolVersion,
     settings: Arc<SessionSettings>,
@@ -129,7 +131,7 @@ impl Query {
         let fingerprint = compute_fingerprint(schema, text, &statement);
         let binding_hash = compute_binding_hash(schema, text, &statement);
         let signature_hash = compute_signature_hash(text, &statement);
-        let dependencies = statement.dependencies.clone();
+        let UsedLookups { dependencies, string_bodies } = statement.used_lookups.clone();
         let token_projections = statement.token_projections.clone();
         let unqualified_table_locations = statement.unqualified_table_locations.clone();
         let names = Vec::from_iter(statement.columns.iter().map(|(name, _)| name.clone()));
@@ -166,6 +168,7 @@ impl Query {
             dependencies,
             unqualified_table_locations,
             token_projections,
+            string_bodies,
             partition_count: schema.partition_count,
             cluster_version: schema.cluster_version,
             settings: schema.settings.clone(),

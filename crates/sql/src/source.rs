@@ -77,9 +77,9 @@ impl ApplicationSource {
         Self { queries_sql: definitions.append_texts(&self.queries_sql), ..self.clone() }
     }
 
-    /// Returns pairs of a schema name and a table name, among which are all qualified table names of the application.
+    /// Returns pairs of a schema name and a table name, among which are all qualified table names of `schema.sql`.
     pub fn list_qualified_names(&self) -> BTreeSet<[String; 2]> {
-        [&self.schema_sql, &self.queries_sql].into_iter().flat_map(|sql| list_identifier_pairs(sql)).collect()
+        list_identifier_pairs(&self.schema_sql)
     }
 }
 

@@ -4,12 +4,13 @@ use std::fs;
 use std::time::Duration;
 
 use livejoin_test_postgres::postgres::Client;
+use livejoin_test_postgres::query_text_rows;
 use serde_json::{Value, json};
 
 use crate::cluster::{
     Cluster, JWT_SECRET, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client,
 };
-use crate::database::{Database, query_text, try_connect};
+use crate::database::{Database, try_connect};
 
 pub const SCHEMA_SQL: &str = r#"
     CREATE ROLE member; CREATE ROLE auditor; CREATE ROLE reporter;
@@ -80,7 +81,7 @@ const MIGRATIONS: [&str; 11] = [
     "ALTER ROLE member BYPASSRLS",
 ];
 
-fn create_directory(queries: &[&str]) -> tempfile::TempDir {
+pub fn create_directory(queries: &[&str]) -> tempfile::TempDir {
     let directory = create_application("");
     let texts = queries.iter().enumerate().map(|(index, sql)| format!("-- name: query_{index}\n{sql};\n"));
     fs::write(directory.path().join("queries.sql"), String::from_iter(texts)).unwrap();
@@ -91,24 +92,35 @@ fn create_directory(queries: &[&str]) -> tempfile::TempDir {
 }
 
 pub fn start_cluster(database: &Database, queries: &[&str]) -> Cluster {
-    let cluster = Cluster::spawn(create_directory(queries), &database.server.get_url(), SMALL_CLUSTER);
+    start_cluster_with(database, queries, &[])
+}
+
+pub fn start_cluster_with(database: &Database, queries: &[&str], arguments: &[&str]) -> Cluster {
+    let arguments = [SMALL_CLUSTER, arguments].concat();
+    let cluster = Cluster::spawn(create_directory(queries), &database.server.get_url(), &arguments);
     cluster.wait_for_manifest();
     cluster
 }
 
-fn sort_rows(rows: &Value) -> Vec<String> {
+pub fn sort_rows(rows: &Value) -> Vec<String> {
     let mut rows = Vec::from_iter(rows.as_array().unwrap().iter().map(Value::to_string));
     rows.sort();
     rows
 }
 
 pub fn query_postgres(client: &mut Client, sql: &str, claims: &Value) -> Value {
+    try_query_postgres(client, sql, claims).unwrap()
+}
+
+/// Returns the rows of `sql` for the subscribers' role, or PostgreSQL's error message.
+pub fn try_query_postgres(client: &mut Client, sql: &str, claims: &Value) -> Result<Value, String> {
     let settings = format!("SET LOCAL request.jwt.claims = '{claims}'; SET LOCAL app.team = '{}'", claims["team"]);
     client.batch_execute(&format!("BEGIN; SET LOCAL ROLE member; {settings}")).unwrap();
     let row_sql = "SELECT json_agg(value) FROM json_each(to_json(result))";
-    let rows = query_text(client, &format!("SELECT coalesce(json_agg(({row_sql})), '[]') FROM ({sql}) result"));
+    let rows = query_text_rows(client, &format!("SELECT coalesce(json_agg(({row_sql})), '[]') FROM ({sql}) result"));
     client.batch_execute("COMMIT").unwrap();
-    serde_json::from_str(&rows).unwrap()
+    let rows = rows.map_err(|error| error.as_db_error().unwrap().message().to_owned())?;
+    Ok(serde_json::from_str(rows[0][0].as_ref().unwrap()).unwrap())
 }
 
 /// Commits `sql`, and returns a version that includes it.

@@ -16,6 +16,8 @@ mod freshness;
 mod generated;
 mod locks;
 mod migrations;
+mod name_collisions;
+mod name_privileges;
 mod names;
 mod own_writes;
 mod recorder;

@@ -306,14 +306,24 @@ impl Connection {
     /// As `query_json`, for a query that reports names and their visibility as the role's `search_path` has them. The
     /// query's own names are resolved before that path is set.
     pub async fn query_json_on_role_path<T: DeserializeOwned>(&mut self, sql: &str) -> Result<T> {
-        let fetch_sql = wrap_in_role_path("FETCH ALL FROM catalog");
+        self.query_json_on_path("DEFAULT", sql).await
+    }
+
+    /// As `query_json_on_role_path`, with the value `search_path` of a `SET` statement.
+    pub async fn query_json_on_path<T: DeserializeOwned>(&mut self, search_path: &str, sql: &str) -> Result<T> {
+        let fetch_sql = wrap_in_path(search_path, "FETCH ALL FROM catalog");
         self.query_json(&format!("DECLARE catalog NO SCROLL CURSOR FOR\n{sql}\n; {fetch_sql}; CLOSE catalog")).await
     }
 }
 
 /// Returns statements that run `sql` with the role's `search_path`. `sql` must evaluate no expression that it names.
 pub(crate) fn wrap_in_role_path(sql: &str) -> String {
-    format!("SET LOCAL search_path TO DEFAULT; {sql}\n; SET LOCAL {SAFE_SEARCH_PATH}")
+    wrap_in_path("DEFAULT", sql)
+}
+
+/// As `wrap_in_role_path`, with the value `search_path` of a `SET` statement.
+pub(crate) fn wrap_in_path(search_path: &str, sql: &str) -> String {
+    format!("SET LOCAL search_path TO {search_path}; {sql}\n; SET LOCAL {SAFE_SEARCH_PATH}")
 }
 
 pub(crate) fn get_text(result: &QueryResult, row: usize, column: usize) -> Result<String> {

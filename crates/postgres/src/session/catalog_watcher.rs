@@ -247,8 +247,8 @@ pub(super) async fn compile_sources(
     let mut report = shadowing.inspect_queries(connection, &current.application).await?;
     connection.execute("SET lock_timeout = 0").await?;
     let kept_refusals = previous.query_refusals.clone().into_iter();
-    report.refusals.extend(kept_refusals.filter(|(name, _)| report.lock_errors.contains_key(name)));
-    has_met_lock |= !report.lock_errors.is_empty();
+    report.refusals.extend(kept_refusals.filter(|(name, _)| report.locked_query_names.contains(name)));
+    has_met_lock |= !report.locked_query_names.is_empty();
     let (current, dependency_revisions) = (current.refuse_queries(report.refusals), guard.list_dependency_revisions());
     Ok((CompiledSources { current, target, dependency_revisions, has_met_lock }, guard))
 }
@@ -316,7 +316,7 @@ mod tests {
             migration_timeout: Duration::ZERO,
         };
         let cases = [
-            ("SELECT id FROM ITEMS", &["a b", "items"][..]),
+            ("SELECT id FROM ITEMS", &["items"][..]),
             (r#"SELECT id FROM public."Tags" JOIN "a b" USING (id)"#, &["Tags", "a b"]),
             ("SELECT id, 'low'::level AS value FROM items", &["Tags", "a b", "items", "unread"]),
         ];

@@ -123,11 +123,11 @@ impl SchemaGuard {
         let reverts = RevertGuard::new(tables, publication, table_states);
         let dependencies = WatchedDependencies::new(mappings);
         let relation_ids = format_id_array(relation_ids.into_iter());
-        let queries_sql = Vec::from_iter(mappings.iter().map(|it| it.application.get_queries_sql())).join("\n");
+        let applications = mappings.iter().map(|mapping| &*mapping.application);
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
             .replace(":relation_ids", &relation_ids)
             .replace(":substitute_ids", &format_id_array(mappings.iter().flat_map(|it| list_substitute_ids(it))))
-            .replace(":overload_items", &build_overload_items_sql(connection, &queries_sql).await?)
+            .replace(":overload_items", &build_overload_items_sql(connection, applications).await?)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()))
             .replace(":definition_items", &dependencies.build_items_sql(connection).await?);
         let fingerprint_sql = include_str!("fingerprint.sql")

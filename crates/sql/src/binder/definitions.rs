@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{Dependency, ObjectName, Policy, Restriction, ViewDefinition};
+use livejoin_data::{ObjectName, Policy, Restriction, ViewDefinition};
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, TokenWithSpan};
@@ -15,7 +15,7 @@ use super::Binder;
 use super::from::BoundFrom;
 use super::functions::Arguments;
 use super::refused_syntax::check_refused_syntax;
-use super::scope::{NamedRelation, Scope};
+use super::scope::{NamedColumn, NamedRelation, Scope};
 use super::settings::check_syntax_settings;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::INLINED_DEFINITION_COUNT_MAX;
@@ -31,10 +31,15 @@ pub(crate) const DEFINITION_LINE_MIN: u64 = 1 << 32;
 pub(super) struct Context<'a> {
     /// `current_user`. `None` if the application has no subscriber role.
     pub current_role: Option<&'a str>,
+    /// The owner of the innermost enclosing `SECURITY DEFINER` function, also without a subscriber role.
+    pub definer: Option<&'a str>,
     /// The owner of the enclosing view, whose policies and privileges apply instead of those of `current_role`.
     pub view_owner: Option<&'a str>,
-    /// That of the enclosing function, if it sets one.
-    pub search_path: Option<Vec<String>>,
+    /// The setting of the innermost enclosing function that has one.
+    pub search_path: Option<&'a str>,
+    /// Whether PostgreSQL resolved the names of the text when it was created, so that `search_path` applies only to the
+    /// string bodies of the functions that it calls.
+    pub is_parsed: bool,
     pub arguments: Option<Arguments>,
 }
 
@@ -44,10 +49,10 @@ pub(super) struct Inlining<'a> {
     /// The descriptions of the definitions that enclose the current construct, each with its reading role.
     open_definitions: Vec<(String, Option<&'a str>)>,
     definition_count: usize,
-    /// See [`crate::Query::dependencies`].
-    pub dependencies: BTreeSet<Dependency>,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
+    /// The start of each `SELECT *` within `EXISTS`, which reads no column, but needs the privileges for all.
+    pub unread_wildcard_locations: BTreeSet<Location>,
 }
 
 impl Inlining<'_> {
@@ -61,14 +66,8 @@ impl<'a> Context<'a> {
         self.current_role.map(|role| self.view_owner.unwrap_or(role))
     }
 
-    /// Returns the objects that `parts` can refer to, in the order of the search path.
-    pub fn list_named<'o, T>(&self, objects: &'o [T], get_name: fn(&T) -> &ObjectName, parts: &[String]) -> Vec<&'o T> {
-        let qualified_names = match (&self.search_path, parts) {
-            (Some(path), [name]) => Vec::from_iter(path.iter().map(|schema| vec![schema.clone(), name.clone()])),
-            _ => vec![parts.to_vec()],
-        };
-        let list_matches = |parts: Vec<String>| objects.iter().filter(move |object| get_name(object).is_named(&parts));
-        qualified_names.into_iter().flat_map(list_matches).collect()
+    pub fn is_query_text(&self) -> bool {
+        !self.is_parsed && self.arguments.is_none()
     }
 }
 
@@ -122,26 +121,13 @@ impl<'a> Binder<'a> {
         run_with_syntax_stack(tokens, || bind(self, parse_tokens(tokens, parse)?))
     }
 
-    pub(super) fn record_dependency(&mut self, dependency: Dependency) {
-        self.inlining.dependencies.insert(dependency);
-    }
-
-    /// Returns `parts` with the schema that the search path of the enclosing function selects, if it has one.
-    pub(super) fn qualify_relation(&self, parts: Vec<String>) -> Vec<String> {
-        let (Some(path), [name]) = (&self.inlining.context.search_path, &parts[..]) else { return parts };
-        let views = self.schema.definitions.views.iter().map(|view| &view.name);
-        let relations = views.chain(self.schema.names.iter().flat_map(|names| &names.tables));
-        let mut candidates = path.iter().map(|schema| vec![schema.clone(), name.clone()]);
-        let qualified = candidates.find(|parts| relations.clone().any(|relation| relation.is_named(parts)));
-        qualified.unwrap_or_else(|| vec!["pg_catalog".to_owned(), name.clone()])
-    }
-
     pub(super) fn bind_view(&mut self, view: &'a ViewDefinition, relation_name: String) -> Result<BoundFrom> {
         let ViewDefinition { name, column_names, query, owner } = view;
         self.record_definition((column_names, query));
-        self.record_dependency(Dependency::Relation(name.get_schema_name().to_owned(), name.name.clone()));
-        let current_role = self.inlining.context.current_role;
-        let context = Context { current_role, view_owner: owner.as_deref(), ..Context::default() };
+        if let Some(problem) = self.schema.definitions.find_relation_problem(name, None) {
+            bail!(self.location, "view \"{}\" is not supported: {problem}", name.key);
+        }
+        let context = self.create_parsed_context(owner.as_deref());
         let query = self.inline_definition(format!("view \"{}\"", name.key), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| binder.bind_query(&query, Scope::ROOT);
             binder.parse_definition(&tokenize_definition(query)?, |parser| parser.parse_query(), bind)
@@ -163,17 +149,19 @@ impl<'a> Binder<'a> {
 
     /// Applies the policies and privileges of the reading role to `from`, which has all rows of `relation`.
     pub(super) fn apply_restriction(&mut self, relation: &ObjectName, from: &mut BoundFrom) -> Result<()> {
-        let role = self.inlining.context.get_reading_role();
-        if let Some(role) = role {
-            self.record_dependency(Dependency::Role(role.to_owned()));
-            self.record_dependency(Dependency::Relation(relation.get_schema_name().to_owned(), relation.name.clone()));
-        }
-        let restriction = role.and_then(|role| self.schema.definitions.find_restriction(role, relation));
-        let Some(Restriction { role, readable_columns, policies, lacks_schema_usage, .. }) = restriction else {
+        let Some(role) = self.inlining.context.get_reading_role() else { return Ok(()) };
+        self.record_role(role)?;
+        let Some(Restriction { readable_columns, policies, lacks_schema_usage, .. }) =
+            self.schema.definitions.find_restriction(role, relation)
+        else {
+            if self.get_lookups().is_some() {
+                bail!(self.location, "the privileges of role \"{role}\" on \"{}\" were not read", relation.key);
+            }
             return Ok(());
         };
-        let is_looked_up = !self.inlining.is_in_definition() || self.inlining.context.arguments.is_some();
-        if readable_columns.as_ref().is_some_and(Vec::is_empty) || *lacks_schema_usage && is_looked_up {
+        if readable_columns.as_ref().is_some_and(Vec::is_empty)
+            || *lacks_schema_usage && !self.inlining.context.is_parsed
+        {
             bail!(self.location, "permission denied: role \"{role}\" may not read \"{}\"", relation.key);
         }
         if let Some(policies) = policies {
@@ -181,7 +169,7 @@ impl<'a> Binder<'a> {
                 &relation.key,
                 Vec::from_iter(policies.iter().map(|it| (it.is_restrictive, &it.condition))),
             ));
-            let context = Context { search_path: None, arguments: None, ..self.inlining.context.clone() };
+            let context = self.create_parsed_context(self.inlining.context.view_owner);
             let description = format!("the policies of table \"{}\"", relation.key);
             self.inline_definition(description, context, |binder| binder.bind_policies(policies, relation, from))?;
         }
@@ -202,6 +190,11 @@ impl<'a> Binder<'a> {
             from.block.add_predicate(Scalar::new_boolean(false));
             return Ok(());
         }
+        for Policy { name, .. } in policies {
+            if let Some(problem) = self.schema.definitions.find_relation_problem(table, Some(name)) {
+                bail!(self.location, "policy \"{name}\" is not supported: {problem}");
+            }
+        }
         let mut namespace = from.namespace.clone();
         namespace.relations[0].name.clone_from(&table.name);
         let scope = Scope::ROOT.nest_namespace(&namespace);
@@ -221,6 +214,14 @@ impl<'a> Binder<'a> {
             let condition = alternatives.into_iter().reduce(join).expect("a policy is permissive");
             self.bind_condition(&condition, "policies", scope, &mut from.block)
         })
+    }
+
+    /// `columns` are those of the `FROM` clause of the `SELECT` at `location`.
+    pub(super) fn check_unread_wildcard(&self, columns: &[NamedColumn], location: Location) -> Result<()> {
+        if self.has_legacy_resolution() || !self.inlining.unread_wildcard_locations.contains(&location) {
+            return Ok(());
+        }
+        columns.iter().try_for_each(|column| self.check_column_privilege(column.variable, location))
     }
 
     pub(super) fn check_column_privilege(&self, column: Variable, location: Location) -> Result<()> {

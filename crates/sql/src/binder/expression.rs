@@ -18,13 +18,12 @@ use super::syntax::{
 use super::whole_row::{convert_wildcards, create_whole_row_error, list_row_arguments};
 use super::window::{WindowCalls, is_window_function};
 use super::{Binder, attach_location};
-use crate::error::{Result, SqlError, bail};
+use crate::error::{Result, bail};
 use crate::limits::EXPRESSION_SIZE_MAX;
 use crate::plan::Scalar;
 use crate::relation::Item;
 use crate::scalar::{self, ScalarExt};
 use crate::tokens::join_name;
-use crate::type_name::parse_type_name;
 
 pub(super) struct ExpressionBinder<'b, 'a> {
     pub binder: &'b mut Binder<'a>,
@@ -239,9 +238,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         if self.binder.inlining.is_in_definition() && data_type.to_string() == "name" {
             return Ok(DataType::Text);
         }
-        parse_type_name(&data_type.to_string(), self.binder.user_types)
-            .map(|data_type| self.binder.record_type(data_type))
-            .map_err(|error| SqlError { location: self.binder.location, ..error })
+        let data_type = self.binder.resolve_type_name(&self.binder.inlining.context, &data_type.to_string())?;
+        Ok(self.binder.record_type(data_type))
     }
 
     fn bind_cast(&mut self, operand: &Expr, data_type: &DataType) -> Result<Scalar> {

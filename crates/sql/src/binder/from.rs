@@ -205,7 +205,7 @@ impl Binder<'_> {
         if let Some((table, scope)) = scope.find_common_table(&name).filter(|_| object_name.0.len() == 1) {
             return self.bind_common_table(table, scope);
         }
-        let parts = self.qualify_relation(parts);
+        let parts = self.resolve_relation_name(&self.inlining.context, &parts)?;
         let relation_name = alias.or(list_name_parts(object_name).last()).map(get_name).unwrap_or(name.clone());
         let table_key = find_table_key(self.schema, &parts);
         if let Some(view) = self.schema.definitions.views.iter().find(|view| view.name.is_named(&parts)) {

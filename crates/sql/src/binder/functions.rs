@@ -1,6 +1,6 @@
 //! Inlines the calls of user-defined SQL functions.
 
-use livejoin_data::{Dependency, FunctionDefinition, resolve_case};
+use livejoin_data::{FunctionDefinition, resolve_case};
 use sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SelectItem, SetExpr, TableFactor,
 };
@@ -15,7 +15,6 @@ use super::scope::{NamedColumn, NamedRelation, Scope, get_name};
 use super::signature::ResultShape;
 use super::syntax::{list_name_parts, strip_parentheses};
 use crate::error::{Result, bail};
-use crate::names::parse_search_path;
 use crate::plan::Scalar;
 use crate::relation::{Block, Item};
 use crate::tokens::Cursor;
@@ -103,27 +102,12 @@ impl<'a> Binder<'a> {
         bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
     ) -> Result<T> {
         let function = call.function;
-        let (name, caller) = (&function.name.key, &self.inlining.context);
+        let name = &function.name.key;
         if let Some(problem) = &function.problem {
             bail!(self.location, "function {name} is not supported: {problem}");
         }
-        if let Some(role) = caller.current_role.filter(|role| function.denied_roles.iter().any(|it| it == role)) {
-            bail!(self.location, "permission denied: role \"{role}\" may not execute function {name}");
-        }
-        let context = Context {
-            current_role: caller.current_role.map(|role| function.owner.as_deref().unwrap_or(role)),
-            view_owner: None,
-            search_path: function.search_path.as_deref().map(parse_search_path).or(caller.search_path.clone()),
-            arguments: Some(call.arguments.clone()),
-        };
+        let context = Context { arguments: Some(call.arguments.clone()), ..self.create_body_context(function)? };
         self.record_definition(FunctionDefinition { denied_roles: Vec::new(), owner: None, ..function.clone() });
-        self.record_dependency(Dependency::Function(
-            function.name.get_schema_name().to_owned(),
-            function.name.name.clone(),
-        ));
-        if let Some(role) = self.inlining.context.current_role {
-            self.record_dependency(Dependency::Role(role.to_owned()));
-        }
         let type_names = Vec::from_iter(function.parameters.iter().map(|parameter| parameter.type_name.as_str()));
         self.inline_definition(format!("function {name}({})", type_names.join(", ")), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| bind(binder, &query);
@@ -260,7 +244,7 @@ impl<'a> ExpressionBinder<'_, 'a> {
     }
 
     fn bind_default(&mut self, text: &str) -> Result<Scalar> {
-        let context = Context { current_role: self.binder.inlining.context.current_role, ..Context::default() };
+        let context = self.binder.create_parsed_context(None);
         let mut block = Block::default();
         let value = self.binder.inline_definition(format!("the default {text}"), context, |binder| {
             let bind = |binder: &mut Binder<'a>, it: Expr| binder.bind_value(&it, "DEFAULT", Scope::ROOT, &mut block);

@@ -15,6 +15,7 @@ mod expression;
 mod from;
 mod full_join;
 mod functions;
+mod name_resolution;
 mod operator;
 mod order;
 mod overloads;
@@ -33,13 +34,14 @@ mod trace;
 mod whole_row;
 mod window;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::RangeFrom;
 
 use livejoin_data::{
-    Collation, DataType, Dependency, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value,
-    coerce_implicitly, find_common_type, resolve_default,
+    Collation, DataType, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
+    find_common_type, resolve_default,
 };
 use sqlparser::ast;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
@@ -50,6 +52,7 @@ pub(crate) use self::collation::COLLATION_MISMATCH_TEXT;
 use self::collation::{CollationResolver, remove_markers};
 pub(crate) use self::definitions::DEFINITION_LINE_MIN;
 use self::expression::ExpressionBinder;
+pub(crate) use self::name_resolution::UsedLookups;
 use self::parameter_types::ClauseOrder;
 use self::recursion::OpenCommonTable;
 use self::refused_syntax::check_refused_syntax;
@@ -88,8 +91,7 @@ pub(crate) struct BoundStatement {
     pub rounded_comparison_count: usize,
     /// What each name has resolved to, in the order of binding.
     pub trace: Vec<Resolution>,
-    /// See [`crate::Query::dependencies`].
-    pub dependencies: BTreeSet<Dependency>,
+    pub used_lookups: UsedLookups,
     /// By the name of each parameter that holds a part of the token.
     pub token_projections: BTreeMap<String, TokenProjection>,
 }
@@ -177,7 +179,7 @@ fn bind_syntax_tree(
     Ok(BoundStatement {
         token_projections: projections.map(|(name, (_, projection))| (name[1..].to_owned(), projection)).collect(),
         trace: binder.trace,
-        dependencies: binder.inlining.dependencies,
+        used_lookups: binder.used_lookups.into_inner(),
         variables: binder.variables,
         block: query.block,
         columns,
@@ -280,6 +282,7 @@ struct Binder<'a> {
     whole_rows: WholeRows,
     inlining: definitions::Inlining<'a>,
     trace: Vec<Resolution>,
+    used_lookups: RefCell<UsedLookups>,
     token_projections: claims::TokenProjections,
     /// The result of `list_token_parameters`, after a pass that infers types.
     token_parameters: Vec<VariableInfo>,
@@ -320,6 +323,7 @@ impl<'a> Binder<'a> {
         Self {
             inlining,
             trace: Vec::new(),
+            used_lookups: RefCell::default(),
             token_projections: BTreeMap::new(),
             token_parameters: Vec::new(),
             schema,

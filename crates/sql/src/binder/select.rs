@@ -48,6 +48,7 @@ impl Binder<'_> {
         self.count_relation(location)?;
         let group_by = check_select_clauses(select, location)?;
         let BoundFrom { mut block, namespace, order: input_order } = self.bind_from(&select.from, scope)?;
+        self.check_unread_wildcard(&namespace.columns, location)?;
         let scope = scope.nest_namespace(&namespace);
         let mut selection = select.selection.as_ref();
         if let Some(condition) = selection.take_if(|_| self.clause_order == ClauseOrder::Evaluation) {

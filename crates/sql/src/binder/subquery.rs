@@ -98,6 +98,7 @@ impl ExpressionBinder<'_, '_> {
             && query.order_by.is_none()
         {
             *item = SelectItem::UnnamedExpr(Expr::value(ast::Value::Null));
+            self.binder.inlining.unread_wildcard_locations.insert(select.select_token.0.span.start);
         }
         Ok(self.binder.bind_query(&query, self.scope)?.block)
     }

@@ -251,7 +251,13 @@ impl DeclaredDefinitions {
                 }
             }
         }
-        Definitions { views: self.views.clone(), functions: self.functions.clone(), subscriber, restrictions }
+        Definitions {
+            views: self.views.clone(),
+            functions: self.functions.clone(),
+            subscriber,
+            restrictions,
+            ..Definitions::default()
+        }
     }
 }
 
@@ -273,6 +279,7 @@ fn read_function(mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<Functi
         if element.starts_with_any(&["variadic", "inout"]) {
             function.problem = Some("it has a VARIADIC or INOUT parameter".to_owned());
         }
+        function.is_variadic |= element.starts_with_any(&["variadic"]);
         let is_output = element.consume_keywords("out");
         element.consume_any(&["in", "variadic", "inout"]);
         if is_output { &mut function.columns } else { &mut function.parameters }.push(read_parameter(element)?);
