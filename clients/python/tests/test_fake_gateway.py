@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 import unittest
+from unittest import mock
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -70,6 +71,17 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.sleep(1.1)
         self.assertEqual((await self.read_result(results))[0], 9)
         self.assertEqual(self.requests[1]["resume"], {"handle": "h2", "version": [1, 2]})
+
+    @mock.patch("livejoin.connection.SILENCE_TIMEOUT_S", 2)
+    async def test_mark_the_rows_while_an_announced_message_is_overdue(self):
+        results = await self.subscribe(build_first_result(0, 1))
+        await self.read_result(results)
+        await self.socket.send_json({"type": "heartbeat", "next_bytes": 2_000_000})
+        await self.socket.send_json({"type": "current"})
+        self.assertEqual(await self.read_result(results), (1, "disconnected"))
+        await self.socket.send_json(build_update(2))
+        self.assertEqual((await self.read_result(results))[0], 2)
+        self.assertEqual(len(self.requests), 1)
 
     async def test_keep_the_rows_and_the_token_while_a_resume_is_refused_or_its_token_expires(self):
         results = await self.subscribe(

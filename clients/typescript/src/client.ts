@@ -27,7 +27,7 @@ import type {
 import { VersionWaiters } from "./waiters.js";
 
 const CLOSED_RESULT: QueryResult = { status: "error", error: createClosedError(), retry: () => undefined };
-const SILENT_GATEWAY: Staleness = { cause: "disconnected", message: "the gateway has not answered since the tab woke" };
+const SILENT_GATEWAY: Staleness = { cause: "disconnected", message: "the gateway's answer is overdue" };
 const RESUME_PENDING: Staleness = {
   cause: "disconnected",
   message: "the results have not resumed since the reconnect",

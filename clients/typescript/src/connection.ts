@@ -50,7 +50,7 @@ export interface ConnectionHandlers {
   handleMove(): void;
   /** An exception ends the connection with `protocol_violation`. */
   handleMessage(message: ServerMessage): void;
-  /** Called with `true` if a heartbeat is overdue when the tab wakes, or if the script has paused, and with `false` once the gateway answers. */
+  /** Called with `true` while an open socket's rows may be old, after a wake or during a large message, and then with `false`. */
   handleSilence(isSilent: boolean): void;
   /** `isRefusal` is true if the same attempt would fail again, as with a new token that is invalid. */
   handleClose(error: LiveError, isRefusal: boolean): void;
@@ -380,7 +380,8 @@ export class Connection {
     const [attempt, now] = [this.#attempt, Date.now()];
     // After the thread was blocked, a response may be queued behind this timer. So one late check gives up nothing.
     const isLate = now - this.#lastCheckTime > 2 * CHECK_INTERVAL_MS;
-    const timeoutMs = isLate && !this.#wasCheckLate ? undefined : attempt?.liveness?.findExpiredTimeoutMs();
+    const liveness = isLate && !this.#wasCheckLate ? undefined : attempt?.liveness;
+    const timeoutMs = liveness?.findExpiredTimeoutMs();
     this.#lastCheckTime = now;
     this.#wasCheckLate = isLate;
     if (this.#successor?.liveness?.findExpiredTimeoutMs() !== undefined)
@@ -394,6 +395,7 @@ export class Connection {
     this.#refreshDueToken(attempt);
     // Browsers hide WebSocket pongs, so a `refresh` serves as the probe.
     if (attempt.liveness?.startProbe(isProbeForced)) this.#sendRefresh(attempt, attempt.token);
+    if (liveness?.isAnswerOverdue()) this.#reportSilence(attempt, true);
   }
 
   /** Adapts the heartbeats. If the network is back or the tab is shown, skips the backoff or probes the open socket. */

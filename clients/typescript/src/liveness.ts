@@ -60,14 +60,19 @@ export class Liveness {
     return true;
   }
 
+  /** Returns whether the timeout has expired without the allowance for an announced message, which may never arrive. */
+  isAnswerOverdue(): boolean {
+    return this.findExpiredTimeoutMs(0) !== undefined;
+  }
+
   /** Returns the timeout that has expired, if any. */
-  findExpiredTimeoutMs(): number | undefined {
+  findExpiredTimeoutMs(announcedBytes = this.#announcedBytes): number | undefined {
     if (!this.#request) return undefined;
     const { time, initialTimeoutMs } = this.#request;
     const factor = time - this.#startTime >= PROVEN_AGE_MS ? 1 : 2 ** this.#roundCount;
     const scaledMs =
       this.heartbeatIntervalMs > 0 ? Math.min(initialTimeoutMs * factor, TIMEOUT_MAX_MS) : TIMEOUT_MAX_MS;
-    const timeoutMs = scaledMs + Math.ceil(this.#announcedBytes / BYTES_PER_MS_MIN);
+    const timeoutMs = scaledMs + Math.ceil(announcedBytes / BYTES_PER_MS_MIN);
     return Date.now() - time >= timeoutMs ? timeoutMs : undefined;
   }
 }

@@ -47,6 +47,8 @@ interface Mutation {
   /** The newest version that is known to lack the commit. */
   absentVersion: Version | undefined;
   commitVersion?: Version;
+  /** The newest timeline that is known to have the commit. A higher version on a later one proves nothing. */
+  provenTimeline?: number;
   isSent?: boolean;
   confirmationTimer?: ReturnType<typeof setTimeout>;
   isAwaitingRoundTrip?: boolean;
@@ -94,7 +96,7 @@ export class PendingMutations {
       const response = Promise.resolve().then(() => send(id));
       const absentVersion = this.#store.findKnownVersion();
       const handleExpiry = () => {
-        if (!mutation.commitVersion) this.#rejectAsUnknown(mutation, "its id may have expired");
+        if (!this.#isCommitProven(mutation)) this.#rejectAsUnknown(mutation, "its id may have expired");
         this.#callbacks.finishChange();
       };
       const startedAt = Date.now();
@@ -130,12 +132,14 @@ export class PendingMutations {
       const row = rows?.find(({ sequence }) => sequence === mutation.sequence);
       if (row) mutation.commitVersion = [Number(row.timeline), Number(row.position)];
       else if (version) this.#recordAbsence(mutation, version);
+      if (row) mutation.provenTimeline = version?.[0];
       if (mutation.commitVersion) this.#store.storedResults.recordWrite(mutation.commitVersion);
     }
     this.#store.publishAllRows();
     for (const mutation of this.#mutations) {
       const { isSent, commitVersion } = mutation;
-      if (isSent && commitVersion && !this.#store.hasRowsBelow(commitVersion)) this.#removeMutation(mutation).resolve();
+      if (!isSent || !commitVersion || !this.#isCommitProven(mutation)) continue;
+      if (!this.#store.hasRowsBelow(commitVersion)) this.#removeMutation(mutation).resolve();
     }
   }
 
@@ -192,6 +196,10 @@ export class PendingMutations {
       unconfirmedEdits.push(...queryEdits);
     }
     return unconfirmedEdits;
+  }
+
+  #isCommitProven({ provenTimeline }: Mutation): boolean {
+    return provenTimeline !== undefined && provenTimeline >= (this.#store.findKnownVersion()?.[0] ?? 0);
   }
 
   #recordAbsence(mutation: Mutation, version: Version): void {

@@ -40,13 +40,11 @@ export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): R
   return { ...next, rows };
 }
 
-/** Returns equal text for equal rows. An optimistic edit may have put a `bigint` into `row`, which `JSON.stringify` refuses. */
+/** Returns equal text exactly for equal values. `JSON.stringify` alone prints -0 as 0, and refuses the `bigint` of an edit. */
 export function formatRow(row: unknown): string {
-  try {
-    return JSON.stringify(row);
-  } catch {
-    return JSON.stringify(row, (_, value: unknown) => (typeof value === "bigint" ? { bigint: String(value) } : value));
-  }
+  return JSON.stringify(row, (_, value: unknown) =>
+    typeof value === "bigint" || Object.is(value, -0) ? { [typeof value]: String(value) } : value,
+  );
 }
 
 /** Returns the indexes of `rows` for which `isIncluded` holds, by `formatRow`. Each group is in reverse order. */
@@ -130,7 +128,7 @@ function updateRow(row: UntypedRow, values: readonly (readonly [string, Json])[]
 }
 
 function areValuesEqual(left: Json | undefined, right: Json): boolean {
-  return Object.is(left, right) || (typeof left === "object" && JSON.stringify(left) === JSON.stringify(right));
+  return Object.is(left, right) || (typeof left === "object" && formatRow(left) === formatRow(right));
 }
 
 /** Returns a function that gives the index in `keys` of any of `searchedKeys`. */

@@ -13,6 +13,8 @@ const WAKE_INTERVAL_MAX_MS = 30_000;
 const WAKE_INTERVAL_MIN_MS = 1_000;
 const JWT_PATTERN = /^[\w-]+\.[\w-]+\.[\w-]*$/;
 const TOKEN_TIMEOUT_MS = 15_000;
+/** A routine refresh that takes longer does not delay the use of the previous token. */
+const FALLBACK_DELAY_MS = 1_000;
 
 /**
  * `isRevocation` says that rows of other claims must no longer be shown: after `requestRefresh`, or for another subject. Some
@@ -41,6 +43,7 @@ export class TokenCache {
   #isRevocationDue = false;
   #cached: CachedToken | undefined;
   #request: Promise<string> | undefined;
+  #requestStartTime = 0;
   /** The gateway's Unix time minus `performance.now()`, once a token has expired early because the local clock is behind. */
   #gatewayClockOffsetMs = NaN;
 
@@ -59,13 +62,29 @@ export class TokenCache {
     return this.getCachedToken() ?? (this.#request ??= this.#startRequest());
   }
 
-  /** As `getToken`, but returns the previous token until it expires if the token function fails. */
+  /** As `getToken`, but returns the previous token until it expires if the token function fails, or is slow in a routine refresh. */
   async getUsableToken(): Promise<string> {
+    const cachedToken = this.getCachedToken();
+    if (cachedToken !== undefined) return cachedToken;
+    const getUnexpiredToken = () =>
+      this.#cached && Date.now() < this.#cached.expiryTime ? this.#cached.token : undefined;
+    const request = this.getToken();
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const fallback = new Promise<string>((resolve) => {
+      const resolveFallback = () => {
+        const token = getUnexpiredToken();
+        if (token !== undefined && !this.#isRevocationDue) resolve(token);
+      };
+      timer = setTimeout(resolveFallback, Math.max(this.#requestStartTime + FALLBACK_DELAY_MS - Date.now(), 0));
+    });
     try {
-      return await this.getToken();
+      return await Promise.race([request, fallback]);
     } catch (error) {
-      if (this.#cached && Date.now() < this.#cached.expiryTime) return this.#cached.token;
-      throw error;
+      const token = getUnexpiredToken();
+      if (token === undefined) throw error;
+      return token;
+    } finally {
+      clearTimeout(timer);
     }
   }
 
@@ -96,6 +115,7 @@ export class TokenCache {
   }
 
   #startRequest(): Promise<string> {
+    this.#requestStartTime = Date.now();
     const request: Promise<string> = fetchToken(this.#source).then(
       (token) => {
         if (this.#request !== request) return this.getToken();

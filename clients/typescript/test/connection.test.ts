@@ -298,6 +298,15 @@ describe("tokens", () => {
     expect(messages.flatMap((message) => ("token" in message ? message.token : []))).toEqual([firstToken, nextToken]);
   });
 
+  test("a token function that hangs does not delay a reconnect with the valid token", async () => {
+    const { socket, sockets, getToken } = await createLiveClient(MINUTE_MS);
+    getToken.mockImplementation(() => new Promise(() => undefined));
+    await emitHeartbeats(socket, 35_000);
+    socket.emitEvent("close");
+    await vi.advanceTimersByTimeAsync(2_000);
+    expect(sockets).toHaveLength(2);
+  });
+
   test("refreshToken rejects without a connection too", async () => {
     const { client } = createFakeClient(() => Promise.reject(new Error("offline")));
     await expect(client.refreshToken()).rejects.toMatchObject({ code: "token_failed" });

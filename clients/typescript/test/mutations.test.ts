@@ -185,6 +185,22 @@ test("does not show the edits again after a rewind of the commit", async () => {
   expect([states, call.outcome]).toEqual([["a 1", "ab 2", "a 1"], "outcome_unknown"]);
 });
 
+test.each([
+  ["saved", {}],
+  ["outcome_unknown", { delete: ["m1"] }],
+])("is %s after a rewind only once the suspended mutations have rejoined", async (expectedOutcome, change) => {
+  const { socket, call } = await startInsert();
+  socket.emitUpdate([1, 6], buildInsert("b"), buildCount(2), buildCommit(1, [1, 6]));
+  socket.emitMessage({ type: "suspended", id: MUTATIONS_ID, cause: "query", message: "" });
+  socket.emitUpdate([2, 7]);
+  call.respond();
+  await runMicrotasks();
+  expect(call.outcome).toBe("pending");
+  socket.emitSubscribed([2, 7], { id: MUTATIONS_ID, resumed: true, ...change });
+  await runMicrotasks();
+  expect(call.outcome).toBe(expectedOutcome);
+});
+
 test("shows no edits if the gateway refuses the subscription", async () => {
   const { socket, states, insertValue } = await openList();
   insertValue("b");

@@ -82,3 +82,12 @@ test("a delta that contradicts the rows throws", () => {
   expect(() => applyDelta(createRows(), { id: 1, delete: ["z"] })).toThrow('no row with key "z"');
   expect(() => applyDelta(createRows(), { id: 1, index: { a: 2 } })).toThrow("index 2 is repeated or outside");
 });
+
+test("a change of the sign of a nested zero is a change", () => {
+  const previous = replaceRows(undefined, {
+    id: 1,
+    columns: [{ name: "list", type: "float8[]" }],
+    insert: { k: [[0]] },
+  });
+  expect(applyDelta(previous, { id: 1, update: { k: { list: [-0] } } }).rows).toEqual([{ list: [-0] }]);
+});

@@ -118,13 +118,16 @@ describe("a silent gateway", () => {
     expect(new Set(sockets.map(({ url }) => url)).size).toBe(2);
   });
 
-  test("is given time for a large message that it announced", async () => {
-    const { socket } = await createLiveClient();
+  test("is given time for a large message that it announced, while its rows are stale", async () => {
+    const { socket, first } = await createLiveClient();
     const update = { type: "update", version: [1, 11], padding: "é".repeat(200_000) };
     socket.emitMessage({ type: "heartbeat", next_bytes: new Blob([JSON.stringify(update)]).size });
-    await vi.advanceTimersByTimeAsync(50_000);
+    await vi.advanceTimersByTimeAsync(8_500);
+    expect(first.at(-1)?.status).toBe("stale");
+    await vi.advanceTimersByTimeAsync(41_500);
     expect(socket.isClosed).toBe(false);
     socket.emitEvent("message", { data: JSON.stringify(update) });
+    expect(first.at(-1)?.status).toBe("live");
     await vi.advanceTimersByTimeAsync(8_000);
     expect(socket.isClosed).toBe(true);
   });

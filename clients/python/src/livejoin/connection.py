@@ -48,7 +48,9 @@ class Connection:
         self._subscription_id = 0
         self._is_subscribed = False
         self._has_rows = False
+        #: The part of the messages that a heartbeat announced that has not arrived.
         self._announced_bytes = 0
+        self._silent_poll_count = 0
         self._reset: str | None = None
         self._gateway_stale_cause: str | None = None
         self._reported_stale_cause: str | None = None
@@ -63,8 +65,14 @@ class Connection:
         """Returns `None` once the socket has closed."""
         backlog = self._backlog
         backlog.start_read()
-        while text := await self._receive_text():
+        while (text := await self._receive_text()) is not None:
+            if not text:
+                if self._has_rows and self._reported_stale_cause is None:
+                    return self.build_result("disconnected")
+                continue
             backlog.record_message(len(text))
+            if self._announced_bytes:
+                self._announced_bytes = max(self._announced_bytes - len(text.encode()), 0)
             self._apply_message(json.loads(text, parse_float=parse_number))
             if backlog.take_blocking_backlog() and self._is_subscribed:
                 # The gateway checks the age of the answer to a resume.
@@ -88,7 +96,7 @@ class Connection:
         return result
 
     def _apply_message(self, message: Mapping[str, Any]) -> None:
-        self._announced_bytes = message.get("next_bytes", 0)
+        self._announced_bytes = message.get("next_bytes", self._announced_bytes)
         match message["type"]:
             case "error":
                 raise LiveError(message["code"], message["message"])
@@ -115,17 +123,24 @@ class Connection:
         self._is_subscribed = self._has_rows = True
 
     async def _receive_text(self) -> str | None:
-        """Raises `TimeoutError` if the gateway is silent. Time in which the event loop is blocked does not count."""
+        """Raises `TimeoutError` if the gateway is silent. Time in which the event loop is blocked does not count.
+
+        Returns `None` after the close, and `""` once if an announced message takes longer than `SILENCE_TIMEOUT_S`.
+        """
         timeout_s = SILENCE_TIMEOUT_S + self._announced_bytes / SLOWEST_BYTES_PER_S
-        for poll_index in range(round(timeout_s / POLL_INTERVAL_S)):
+        for poll_index in range(round(timeout_s / POLL_INTERVAL_S) - self._silent_poll_count):
+            if poll_index > 0 and self._silent_poll_count == round(SILENCE_TIMEOUT_S / POLL_INTERVAL_S):
+                return ""
             started_at = time.monotonic()
             try:
                 frame = await self._socket.receive(timeout=POLL_INTERVAL_S)
             except TimeoutError:
+                self._silent_poll_count += 1
                 # The first timeout may have expired before the event loop has read the socket.
                 if poll_index > 0:
                     self._backlog.record_idle_time(started_at)
                 continue
+            self._silent_poll_count = 0
             return str(frame.data) if frame.type == aiohttp.WSMsgType.TEXT else None
         raise TimeoutError(f"the gateway has sent nothing for {timeout_s:.0f} s")
 
