@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 
-use crate::problems::find_problems;
+use crate::problems::{find_problems, list_failed_nodes};
 use crate::summary::{Reports, Sample};
 use crate::{Answer, Figures, NodeReport, NodeState, NodeSummary, Snapshot};
 
@@ -99,6 +99,7 @@ impl Collector {
             version,
             cluster_version: reports.list_samples("log").filter_map(|sample| sample.report.cluster_version).max(),
             absent_log_servers: absent_servers.map(|(index, address)| format!("index {index} at {address}")).collect(),
+            failed_nodes: list_failed_nodes(&nodes, &reports, &round.starts),
             problems: Vec::new(),
             history: self.history.iter().cloned().collect(),
             nodes,

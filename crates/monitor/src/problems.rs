@@ -74,18 +74,6 @@ impl Problems {
         }
     }
 
-    /// `starts` is the history of the collecting node. The member that started first also knows the failures before that.
-    fn check_failures(&mut self, nodes: &[NodeSummary], reports: &Reports<'_>, starts: &BTreeMap<String, NodeStarts>) {
-        let get_start_time = |name| starts.get(name).map_or(u64::MAX, |starts| starts.start_unix_time_ms);
-        let oldest_sample = reports.0.iter().min_by_key(|sample| get_start_time(sample.name));
-        let mut names = BTreeSet::from_iter(oldest_sample.into_iter().flat_map(|sample| &sample.report.failed_nodes));
-        names.extend(starts.iter().filter(|(_, starts)| starts.has_failed).map(|(name, _)| name));
-        for node in nodes.iter().filter(|node| node.state != NodeState::Stopped) {
-            names.remove(&node.name);
-        }
-        self.add_list("Failed, and neither restarted nor replaced", names.into_iter());
-    }
-
     fn check_restarts(&mut self, starts: &BTreeMap<String, NodeStarts>) {
         let looping_nodes = starts.iter().filter(|(_, starts)| starts.restart_count >= CRASH_LOOP_RESTART_COUNT);
         let descriptions = looping_nodes.map(|(name, starts)| format!("{name} ({} times)", starts.restart_count));
@@ -175,9 +163,25 @@ pub(crate) fn find_problems(
     problems.check_builds(reports);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
-    problems.check_failures(&snapshot.nodes, reports, starts);
+    problems.add_list("Failed, and neither restarted nor replaced", snapshot.failed_nodes.iter());
     problems.0.extend(find_zone_problems(reports, log_server_count));
     problems.check_restarts(starts);
     problems.0.sort_by_key(|problem| problem.severity);
     problems.0
+}
+
+/// `starts` is the history of the collecting node. The member that started first also knows the failures before that.
+pub(crate) fn list_failed_nodes(
+    nodes: &[NodeSummary],
+    reports: &Reports<'_>,
+    starts: &BTreeMap<String, NodeStarts>,
+) -> Vec<String> {
+    let get_start_time = |name| starts.get(name).map_or(u64::MAX, |starts| starts.start_unix_time_ms);
+    let oldest_sample = reports.0.iter().min_by_key(|sample| get_start_time(sample.name));
+    let mut names = BTreeSet::from_iter(oldest_sample.into_iter().flat_map(|sample| &sample.report.failed_nodes));
+    names.extend(starts.iter().filter(|(_, starts)| starts.has_failed).map(|(name, _)| name));
+    for node in nodes.iter().filter(|node| node.state != NodeState::Stopped) {
+        names.remove(&node.name);
+    }
+    names.into_iter().cloned().collect()
 }

@@ -14,6 +14,9 @@ pub struct Snapshot {
     /// The index and the address of each log server without a report.
     #[serde(default)]
     pub absent_log_servers: Vec<String>,
+    /// The nodes that have disappeared without a shutdown, and were neither restarted nor replaced.
+    #[serde(default)]
+    pub failed_nodes: Vec<String>,
     /// The most severe first.
     pub problems: Vec<Problem>,
     /// Oldest first, and never empty. The last entry is current.

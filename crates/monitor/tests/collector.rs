@@ -216,10 +216,13 @@ fn find_an_upgrade_target_only_if_every_member_and_log_server_supports_it() {
     let report = |max: u8| json!({"protocol_range": {"min": 12, "max": max}, "status": {"server_index": 0}});
     let mut driver = Driver::new();
     driver.add_round([("log-0", report(12))]);
+    let mut report_with_failure = report(13);
+    report_with_failure["failed_nodes"] = json!(["gateway-0"]);
     for (reports, expected) in [
         (vec![("log-0", report(13)), ("engine-0", report(12))], Err("do not support protocol 13 yet: engine-0")),
         (vec![("log-0", report(13)), ("engine-0", Value::Null)], Err("have not reported their release: engine-0")),
         (vec![("engine-0", report(13))], Err("have not reported their release: log server index 0 at log:7000")),
+        (vec![("log-0", report_with_failure)], Err("have not reported their release: gateway-0")),
         (vec![("log-0", report(13))], Ok(13)),
     ] {
         let expected = expected.map_err(|text| format!("these nodes {text}"));
