@@ -178,6 +178,36 @@ fn move_subscription_away_from_a_frozen_gateway() {
 }
 
 #[test]
+fn show_a_table_on_a_terminal_after_a_slow_handshake() {
+    let project = Project::create();
+    let _cluster = project.start_cluster(UP_COMMAND_LINE);
+    project.insert_note(1, "first-note");
+    let gateway_address = project.read_manifest()["gateway_urls"][0].as_str().unwrap().replace("http://", "");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for client in listener.incoming().map(Result::unwrap) {
+            std::thread::sleep(Duration::from_millis(200));
+            let gateway = std::net::TcpStream::connect(&gateway_address).unwrap();
+            for (mut input, mut output) in
+                [(client.try_clone().unwrap(), gateway.try_clone().unwrap()), (gateway, client)]
+            {
+                std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            }
+        }
+    });
+    let command_line = format!(
+        "stty rows 24 columns 80; exec {} subscribe my_notes --claim sub=7 --url {url}",
+        env!("CARGO_BIN_EXE_livejoin")
+    );
+    let mut command = Command::new("script");
+    command.args(["--quiet", "--flush", "--command", &command_line, "terminal.log"]).current_dir(project.get_path());
+    let _terminal = Process(command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
+    let read_output = || fs::read(project.get_path().join("terminal.log")).unwrap_or_default();
+    project.wait_until("the row is drawn", || String::from_utf8_lossy(&read_output()).contains("first-note"));
+}
+
+#[test]
 fn report_staleness_while_the_primary_or_the_gateway_is_frozen() {
     let project = Project::create();
     let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");

@@ -139,24 +139,27 @@ pub async fn show_results(
     mut tables: Vec<LiveTable>,
     format_header: impl Fn() -> String,
 ) -> anyhow::Result<()> {
-    let mut screen = None;
+    let mut screen: Option<Screen> = None;
     let mut redraws = tokio::time::interval(REDRAW_INTERVAL);
     redraws.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
-        tokio::select! {
-            result = receive_update(&mut client) => {
-                if result? {
-                    tables.iter_mut().for_each(|table| table.update_rows(&client));
-                    // The screen opens after the first result, so that an immediate error leaves the terminal untouched.
-                    screen.get_or_insert_with(Screen::open);
-                }
-                tables.iter_mut().for_each(|table| table.staleness = client.find_staleness());
-            }
-            _ = redraws.tick() => {
-                if let Some(screen) = &mut screen {
-                    screen.draw_tables(&format_header(), &tables)?;
+        let is_update = {
+            // Dropping this future would abandon a handshake.
+            let mut update = std::pin::pin!(receive_update(&mut client));
+            loop {
+                tokio::select! {
+                    result = &mut update => break result?,
+                    _ = redraws.tick(), if screen.is_some() => {
+                        screen.iter_mut().try_for_each(|screen| screen.draw_tables(&format_header(), &tables))?;
+                    }
                 }
             }
+        };
+        if is_update {
+            tables.iter_mut().for_each(|table| table.update_rows(&client));
+            // The screen opens after the first result, so that an immediate error leaves the terminal untouched.
+            screen.get_or_insert_with(Screen::open);
         }
+        tables.iter_mut().for_each(|table| table.staleness = client.find_staleness());
     }
 }
