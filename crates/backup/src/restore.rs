@@ -35,6 +35,8 @@ const UNCOMMITTED_BYTES_MAX: usize = 16 << 20;
 /// Bounds the time between two polls of the writer, which sends the heartbeats of its lease.
 const POLL_BYTES_MAX: usize = 2 << 20;
 
+const TIMELINE_MAX: u32 = 4_200_000_000;
+
 /// The version of the empty commit that marks the log.
 const MARKER_VERSION: Version = Version::new(1, 1);
 
@@ -92,6 +94,10 @@ fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::R
     ensure!(
         timeline >= unix_time_s,
         "--timeline {timeline} is below the Unix time {unix_time_s}, so the lost log may have used it"
+    );
+    ensure!(
+        timeline <= TIMELINE_MAX || requested.is_none(),
+        "--timeline {timeline} exceeds {TIMELINE_MAX}, which leaves timelines for later rewinds"
     );
     Ok(timeline)
 }
@@ -285,5 +291,11 @@ mod tests {
     #[test]
     fn choose_a_timeline_above_a_backup_that_is_ahead_of_the_clock() {
         assert_eq!(choose_timeline(None, Version::new(4_000_000_000, 1)).unwrap(), 4_000_000_001);
+    }
+
+    #[test]
+    fn refuse_a_timeline_that_leaves_none_for_rewinds() {
+        assert!(choose_timeline(Some(u32::MAX), Version::INITIAL).is_err());
+        assert_eq!(choose_timeline(Some(TIMELINE_MAX), Version::INITIAL).unwrap(), TIMELINE_MAX);
     }
 }

@@ -97,8 +97,9 @@ pub struct SourceOptions {
 
 /// Runs a source until SIGTERM or SIGINT.
 pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
-    let directory =
-        ApplicationSource::read_with_optional_schema(&options.app).context("invalid application directory")?;
+    let directory = ApplicationSource::read_with_optional_schema(&options.app);
+    let directory_error = directory.as_ref().err().map(|error| format!("invalid application directory: {error}"));
+    directory_error.iter().for_each(|error| tracing::warn!(error, "this source cannot start an empty log"));
     let session_config = SessionConfig {
         url: options.postgres,
         slot_name: options.postgres_slot,
@@ -129,7 +130,8 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         transaction_bytes_max: options.transaction_bytes_max as usize,
         step_duration: STEP_DURATION,
         row_file,
-        directory,
+        directory: directory.unwrap_or_default(),
+        directory_error,
     };
     let mut source = Source::new(config, metrics);
     source.set_workers(ReplicaWorkers::start(ReplicaWorkers::choose_thread_count()?)?);

@@ -15,8 +15,8 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(source: ApplicationSource) -> Self {
-        Self { source, error: None }
+    pub fn new(source: ApplicationSource, error: Option<String>) -> Self {
+        Self { source, error: error.map(ApiError::InvalidApplication) }
     }
 
     /// Returns why the directory could not be deployed, while the log has no application.
@@ -25,7 +25,7 @@ impl Directory {
     }
 
     pub fn log_mismatch(&self, current: &Application) {
-        if let Some(message) = current.explain_mismatch(&self.source) {
+        if let Some(message) = current.explain_mismatch(&self.source).filter(|_| self.error.is_none()) {
             tracing::warn!(message);
         }
     }

@@ -1,4 +1,5 @@
-//! Requests from their submission to their response. Both queues are first in, first out.
+//! Requests from their submission to their response. Both queues are first in, first out, but status requests pass them,
+//! since load balancers take a late status for a failure.
 //!
 //! A response is held until the log has committed every version that its request saw. If the request did not itself
 //! commit, it is also held until a quorum has confirmed the epoch, since a deposed primary's rows may be stale.
@@ -9,7 +10,7 @@ use livejoin_progress::Version;
 use livejoin_writer::{LogWriter, Router, RowStore, prefetch_memory};
 use prometheus_client::metrics::counter::Counter;
 
-use crate::{ApiError, Outcome, Request, Response, Transaction};
+use crate::{ApiError, Outcome, Reply, Request, Response, Transaction};
 
 /// The transactions whose cache misses overlap.
 const PREFETCH_TRANSACTION_COUNT: usize = 16;
@@ -59,6 +60,8 @@ pub(crate) struct RequestQueue<Caller> {
     /// A deploy that waits for the backfill of its routings, while later requests pass it.
     pub postponed_deploy: Option<QueuedRequest<Caller>>,
     held_responses: VecDeque<HeldResponse<Caller>>,
+    /// Each with the id of the confirmation that it awaits.
+    status_callers: VecDeque<(Caller, u64)>,
     pub responses: VecDeque<Completion<Caller>>,
     /// Increases whenever the queued requests are dropped.
     pub generation: u64,
@@ -67,8 +70,16 @@ pub(crate) struct RequestQueue<Caller> {
 
 impl<Caller> RequestQueue<Caller> {
     pub fn new(unavailable_responses: Counter) -> Self {
-        let (requests, held_responses, responses) = Default::default();
-        Self { requests, postponed_deploy: None, held_responses, responses, generation: 0, unavailable_responses }
+        let (requests, held_responses, status_callers, responses) = Default::default();
+        Self {
+            requests,
+            postponed_deploy: None,
+            held_responses,
+            status_callers,
+            responses,
+            generation: 0,
+            unavailable_responses,
+        }
     }
 
     pub fn get_held_count(&self) -> usize {
@@ -76,7 +87,10 @@ impl<Caller> RequestQueue<Caller> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.held_responses.is_empty() && self.responses.is_empty()
+        self.requests.is_empty()
+            && self.held_responses.is_empty()
+            && self.status_callers.is_empty()
+            && self.responses.is_empty()
     }
 
     pub fn add_request(&mut self, caller: Caller, request: Request) {
@@ -135,6 +149,18 @@ impl<Caller> RequestQueue<Caller> {
         }
     }
 
+    pub fn add_status_request(&mut self, writer: &mut LogWriter, caller: Caller) {
+        self.status_callers.push_back((caller, writer.request_confirmation()));
+    }
+
+    pub fn answer_status_requests(&mut self, writer: &LogWriter) {
+        while let Some((caller, _)) = self.status_callers.pop_front_if(|(_, id)| writer.is_confirmed(*id)) {
+            let state = writer.get_committed_state();
+            let reply = Reply::Status { version: state.head.version, forks: state.timelines.get_forks().to_vec() };
+            self.responses.push_back(Completion::new(caller, Ok(reply)));
+        }
+    }
+
     pub fn refuse_request(&mut self, caller: Caller, cause: &'static str) {
         self.unavailable_responses.inc();
         self.responses.push_back(Completion::new(caller, Err(ApiError::Unavailable(cause))));
@@ -152,6 +178,7 @@ impl<Caller> RequestQueue<Caller> {
         self.refuse_postponed_deploy(cause);
         let held_callers = std::mem::take(&mut self.held_responses).into_iter().map(|held| held.completion.caller);
         let queued_callers = std::mem::take(&mut self.requests).into_iter().map(|queued| queued.caller);
-        held_callers.chain(queued_callers).for_each(|caller| self.refuse_request(caller, cause));
+        let status_callers = std::mem::take(&mut self.status_callers).into_iter().map(|(caller, _)| caller);
+        held_callers.chain(queued_callers).chain(status_callers).for_each(|caller| self.refuse_request(caller, cause));
     }
 }

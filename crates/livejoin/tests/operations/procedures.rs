@@ -93,3 +93,24 @@ fn keep_connections_while_no_gateway_reaches_an_engine() {
         });
     }
 }
+
+#[test]
+fn read_the_application_directory_only_for_an_empty_log() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        std::fs::remove_file(cluster.get_path("schema.sql")).unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+        crate::backup::get_version(&cluster).await;
+
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.replace_log().await;
+        cluster.spawn_node("primary-0");
+        let has_error =
+            async || match cluster.create_request(reqwest::Method::GET, "primary-0", "/v1/node").send().await {
+                Ok(response) => response.text().await.unwrap().contains("schema.sql"),
+                Err(_) => false,
+            };
+        wait_until("the primary reports the missing file", has_error).await;
+    });
+}

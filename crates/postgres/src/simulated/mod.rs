@@ -114,6 +114,7 @@ impl SimulatedSource {
         let (cache_bytes, block_bytes) = ([4000, 30_000][seed as usize / 3 % 2], [64, 512][seed as usize / 6 % 2]);
         let file_config = RowFileConfig { cache_bytes, block_bytes, ..RowFileConfig::default() };
         let config = SourceConfig {
+            directory_error: None,
             name,
             log_servers,
             seed,

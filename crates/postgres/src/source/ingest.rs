@@ -79,7 +79,7 @@ pub(super) struct Active {
     /// The start time of the session's server.
     pub server_start_us: Option<i64>,
     origin_rows: OriginRows,
-    log_refusal: Option<&'static str>,
+    pub(super) log_refusal: Option<String>,
     pub stream: Option<Stream>,
     is_marker_requested: bool,
     pub tick_timer: TickTimer,
@@ -172,7 +172,8 @@ impl Active {
         let store = replica.get_store();
         let origin_rows = OriginRows::read(store);
         let origin = origin_rows.decode_origin();
-        let log_refusal = find_log_refusal(origin.as_ref(), replica.get_application().is_some(), head);
+        let log_refusal =
+            find_log_refusal(origin.as_ref(), replica.get_application().is_some(), head).map(str::to_owned);
         let mut origin = origin.unwrap_or_default();
         if let Some(application) = replica.get_application() {
             origin.next_table_id = origin.next_table_id.max(application.get_schema().next_table_id);
@@ -283,7 +284,7 @@ pub(crate) struct Ingest<'a> {
 
 impl Ingest<'_> {
     pub fn check_log(&self) -> Result<()> {
-        self.active.log_refusal.map_or(Ok(()), |message| Err(SourceError::Setup(message.to_owned())))
+        self.active.log_refusal.clone().map_or(Ok(()), |message| Err(SourceError::Setup(message)))
     }
 
     /// Records that the session has opened both of its connections to a primary.

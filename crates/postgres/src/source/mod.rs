@@ -68,6 +68,8 @@ pub(crate) struct SourceConfig {
     pub row_file: Option<RowFile>,
     /// The files of `--app`.
     pub directory: ApplicationSource,
+    /// Why `directory` could not be read. That matters only to a log that has no application files.
+    pub directory_error: Option<String>,
 }
 
 pub(crate) struct Source {
@@ -191,12 +193,11 @@ impl Source {
                     self.generation += 1;
                     let application = self.node.replica.get_application().map(AsRef::as_ref);
                     let deployment = Deployment::restore(application, &self.config.directory);
-                    self.active = Some(Active::restore(
-                        &self.node.replica,
-                        self.node.writer.get_version(),
-                        deployment,
-                        environment.get_time(),
-                    ));
+                    let (head, now) = (self.node.writer.get_version(), environment.get_time());
+                    let active = self.active.insert(Active::restore(&self.node.replica, head, deployment, now));
+                    if active.log_refusal.is_none() && application.is_none_or(|it| it.writer_state.source.is_none()) {
+                        active.log_refusal.clone_from(&self.config.directory_error);
+                    }
                 }
                 NodeEvent::Deactivated { .. } => {
                     self.active = None;

@@ -87,6 +87,9 @@ impl<Caller> Primary<Caller> {
                 };
                 application.map(|application| self.start_deploy(environment, application))
             }
+            Request::Rewind { .. } | Request::Failover { .. } if version.timeline == u32::MAX => {
+                Err(ApiError::TooLarge { quantity: "the next timeline", limit: u32::MAX as usize })
+            }
             Request::Rewind { timeline, position }
                 if *timeline == version.timeline && (self.is_expired(*position) || *position > version.position) =>
             {

@@ -47,6 +47,8 @@ pub struct PrimaryConfig {
     pub log_servers: Vec<Address>,
     /// The contents of the application directory.
     pub application: ApplicationSource,
+    /// Why `application` could not be read. That matters only to an empty log.
+    pub directory_error: Option<String>,
     pub seed: u64,
     /// The minimum time between commit records.
     pub commit_interval: Duration,
@@ -68,6 +70,7 @@ impl PrimaryConfig {
             name,
             log_servers,
             application,
+            directory_error: None,
             seed,
             commit_interval: Self::DEFAULT_COMMIT_INTERVAL,
             quorum_timeout: Self::DEFAULT_QUORUM_TIMEOUT,
@@ -115,7 +118,7 @@ impl<Caller> Primary<Caller> {
         replica.enable_undo(config.undo_bytes_max);
         let mut writer = LogWriter::new(writer_config);
         writer.set_metrics(metrics.writer.clone());
-        let directory = Directory::new(application);
+        let directory = Directory::new(application, config.directory_error.clone());
         Self {
             node: WriterNode::new(writer, replica, config.standby_delay),
             directory,
@@ -137,6 +140,7 @@ impl<Caller> Primary<Caller> {
             {
                 self.queue.refuse_request(caller, "this primary was unavailable since the connection was opened");
             }
+            (Ok(_), Request::GetStatus) => self.queue.add_status_request(&mut self.node.writer, caller),
             (Ok(_), _) => self.queue.add_request(caller, request),
         }
     }

@@ -25,7 +25,6 @@ impl<Caller> Primary<Caller> {
     /// Covers every source of new positions except `deploy_routings`, which checks `needs_position_gap` itself.
     pub(super) fn is_position_gap_due(&self) -> bool {
         let may_add_record = |request: &Request| match *request {
-            Request::GetStatus => false,
             Request::Rewind { position, .. } => position <= self.node.writer.get_version().position,
             _ => true,
         };

@@ -35,6 +35,9 @@ impl<Caller> Primary<Caller> {
         };
         let committed_version = self.node.writer.get_committed_state().head.version;
         self.get_active_mut().executor.observe_commits(committed_version, budget.started_at);
+        if self.get_schema().is_some() {
+            self.queue.answer_status_requests(&self.node.writer);
+        }
         if self.get_active_mut().executor.is_suspended() {
             self.execute_transactions(&mut budget);
             return true;
@@ -80,7 +83,6 @@ impl<Caller> Primary<Caller> {
         match self.queue.requests.front().map(|queued| &queued.request) {
             None => return false,
             Some(Request::Commit { .. }) => self.execute_transactions(budget),
-            Some(Request::GetStatus) => self.answer_status(),
             Some(_) if !self.is_quiescent() => return false,
             Some(_) => self.start_control_request(environment),
         }
@@ -89,13 +91,6 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn take_request(&mut self) -> QueuedRequest<Caller> {
         self.queue.requests.pop_front().expect("a request is queued")
-    }
-
-    fn answer_status(&mut self) {
-        // Forks are barriers, so the committed ones are all.
-        let forks = self.node.writer.get_committed_state().timelines.get_forks().to_vec();
-        let (caller, version) = (self.take_request().caller, self.node.writer.get_version());
-        self.queue.hold_response(&mut self.node.writer, caller, Ok(Reply::Status { version, forks }), true);
     }
 
     /// Continues the oldest request, a `Request::Commit`, while the budget and the writer's buffer allow.

@@ -130,7 +130,7 @@ impl<Caller> Primary<Caller> {
             return false;
         }
         let next_request = self.queue.requests.front().map(|queued| &queued.request);
-        let is_barrier_next = !matches!(next_request, None | Some(Request::Commit { .. } | Request::GetStatus));
+        let is_barrier_next = !matches!(next_request, None | Some(Request::Commit { .. }));
         if is_barrier_next || self.node.writer.get_buffered_bytes() >= BACKFILL_BUFFER_BYTES_MAX {
             return false;
         }

@@ -19,7 +19,7 @@ impl<Caller> Primary<Caller> {
             has_clock_moved(time, unix_time_us) && time.abs_diff(unix_time_us) >= TICK_INTERVAL.as_micros() as u64
         };
         if read_clock(self.node.replica.get_store()).is_none_or(is_due)
-            && matches!(next_request, None | Some(Request::Commit { .. } | Request::GetStatus))
+            && matches!(next_request, None | Some(Request::Commit { .. }))
         {
             self.add_tick(unix_time_us);
         }

@@ -11,12 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use livejoin_cluster::{Role, create_latency_histogram};
 use livejoin_data::Schema;
 use livejoin_protocol::record::REPLICA_COUNT;
 use livejoin_runtime::{Monitor, NodeOptions, NodeRuntime, RemoteHandle, Secret};
-use livejoin_sql::{Application, ApplicationSource};
+use livejoin_sql::ApplicationSource;
 use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
@@ -84,7 +83,7 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let commit_latency = create_latency_histogram();
     let help = "Time from queuing a request's transactions to their acknowledgement";
     registry.register("livejoin_primary_commit_latency_seconds", help, commit_latency.clone());
-    let mut primary = Primary::<Caller>::new(create_config(&options)?, metrics);
+    let mut primary = Primary::<Caller>::new(create_config(&options), metrics);
     let bulk_thread_count = ReplicaWorkers::choose_thread_count()?;
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
     if options.compress_parts {
@@ -134,19 +133,19 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     result
 }
 
-fn create_config(options: &PrimaryOptions) -> anyhow::Result<PrimaryConfig> {
-    let describe_directory = || format!("invalid application directory {}", options.app.display());
-    let source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
-    // A query that this release refuses must not stop the primary of a log that already has an application.
-    let declarations = ApplicationSource { queries_sql: String::new(), ..source.clone() };
-    Application::compile(&declarations, None).with_context(describe_directory)?;
-    Ok(PrimaryConfig {
+fn create_config(options: &PrimaryOptions) -> PrimaryConfig {
+    let source = ApplicationSource::read_directory(&options.app);
+    let directory_error = source.as_ref().err().map(|error| format!("invalid application directory: {error}"));
+    directory_error.iter().for_each(|error| tracing::warn!(error, "this primary cannot start an empty log"));
+    let source = source.unwrap_or_default();
+    PrimaryConfig {
+        directory_error,
         commit_interval: options.commit_interval.into(),
         quorum_timeout: options.quorum_timeout.into(),
         standby_delay: options.standby_delay.into(),
         undo_bytes_max: options.undo_bytes,
         ..PrimaryConfig::new(options.node.name.clone(), options.node.log_servers.clone(), source, rand::random())
-    })
+    }
 }
 
 /// What other threads need to prepare transactions.

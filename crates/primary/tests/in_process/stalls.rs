@@ -102,6 +102,18 @@ fn keep_an_idempotency_key_whose_commit_waited_for_longer_than_its_retention() {
 }
 
 #[test]
+fn answer_a_status_request_during_a_large_commit() {
+    let mut cluster = Cluster::start(5);
+    let primary_index = cluster.wait_for_active();
+    let transaction = serde_json::json!({"operations": create_large_operations()});
+    let commit_id =
+        cluster.submit_request(primary_index, crate::cluster::create_commit(&transaction, Default::default()));
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::INITIAL));
+    assert!(cluster.wait_for_response(commit_id).is_ok());
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::new(1, 1)));
+}
+
+#[test]
 fn wait_for_a_large_commit_while_the_log_stores_its_parts() {
     let mut cluster = Cluster::start_with(5, |config| config.quorum_timeout = Duration::from_millis(500));
     let limits = LinkLimits { bytes_per_second: 20_000_000, extra_delay: Duration::ZERO };
