@@ -392,7 +392,8 @@ fn compile_query_texts(
         }
         let guard = queries[index].clone()?;
         let statement = bind_statement(schema, &user_types, &text.tokens)?;
-        apply_guard(query, &statement, guard, &text.declared_guard_parameters, *location)
+        let guard_statement = bind_statement(schema, &user_types, &texts[index].tokens)?;
+        apply_guard(query, &statement, guard, &guard_statement, &text.declared_guard_parameters, *location)
     };
     texts.iter().zip(&queries).map(attach_guard).collect()
 }

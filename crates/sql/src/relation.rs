@@ -38,6 +38,10 @@ impl Variables {
         &self.infos[variable.get_index()]
     }
 
+    pub fn list_parameters(&self) -> VariableSet {
+        (0..self.parameter_count as u32).map(Variable).collect()
+    }
+
     /// `name` includes the colon.
     pub fn find_parameter(&self, name: &str) -> Option<Variable> {
         self.infos[..self.parameter_count].iter().position(|info| info.name == name).map(|index| Variable(index as u32))
@@ -258,7 +262,7 @@ impl Item {
         }
     }
 
-    fn list_scalars(&self) -> Vec<&Scalar> {
+    pub fn list_scalars(&self) -> Vec<&Scalar> {
         match self {
             Self::Map(_, expression) => vec![expression],
             Self::Unnest(unnest) => unnest.list_arrays(),

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::{Schema, TableId};
+use livejoin_data::Schema;
 
 use crate::application::Application;
 use crate::binder::bind_statement;
 use crate::error::{CompileError, SqlError};
+use crate::guard::list_unrestricted_tables;
 use crate::names::{find_table_key, parse_name};
 use crate::query_file::{QueryText, split_queries};
-use crate::relation::{Block, Item, VariableSet};
-use crate::scalar::ScalarExt;
 use crate::source::{ApplicationSource, CONFIG_FILE_NAME, QUERIES_FILE_NAME};
 use crate::type_name::collect_enum_types;
 
@@ -34,56 +33,20 @@ pub fn list_unrestricted_queries(
             .as_ref()
             .map_or_else(|| bind_statement(schema, &user_types, &text.tokens), |it| it.bind_empty_shape());
         let statement = statement.expect("the query was compiled before");
-        let mut claims = query.plan.parameters.iter().copied().filter(|it| statement.variables.is_claim(*it)).collect();
-        let table_ids = analyze_block(&statement.block, &mut claims).unrestricted_table_ids;
+        let table_ids =
+            Vec::from_iter(list_unrestricted_tables(&statement).into_iter().map(|reference| reference.table));
         let used_ids = query.list_used_columns().into_keys().filter(|id| table_ids.contains(id));
         let mut tables = used_ids.filter_map(|id| schema.get_table(id));
         let table = tables.find(|table| table_names.contains(&table.name))?;
         let message = format!(
             "query \"{}\" reads table \"{}\", whose row level security the queries replace, but has no guard, and \
-             no condition on a claim restricts that table; add one, or write \"-- allow: public\" if every client may \
+             no condition on a claim restricts that table for all values of its parameters; add one, or write \"-- allow: public\" if every client may \
              read its rows",
             text.name, table.name
         );
         Some((text.name, SqlError::new(text.location, message).attach_source(QUERIES_FILE_NAME, queries_sql)))
     };
     Ok(split_queries(queries_sql).expect("the queries were split before").into_iter().filter_map(find_error).collect())
-}
-
-#[derive(Default)]
-struct ClaimRestriction {
-    /// Whether each row has passed a condition that depends on a claim.
-    is_filtered: bool,
-    /// The tables whose rows are read without such a condition.
-    unrestricted_table_ids: Vec<TableId>,
-}
-
-/// `claim_values` are the claims and the columns that depend on one. Adds those of `block`.
-fn analyze_block(block: &Block, claim_values: &mut VariableSet) -> ClaimRestriction {
-    let mut restriction = ClaimRestriction::default();
-    for item in &block.items {
-        let inputs = Vec::from_iter(item.list_inputs().into_iter().map(|input| analyze_block(input, claim_values)));
-        if inputs.iter().any(|input| input.is_filtered) {
-            claim_values.extend(item.list_outputs());
-        }
-        for (column, operands) in item.list_definitions() {
-            if !operands.is_disjoint(claim_values) {
-                claim_values.insert(column);
-            }
-        }
-        match item {
-            Item::Table(reference) => restriction.unrestricted_table_ids.push(reference.table),
-            Item::UnionAll { .. } => restriction.is_filtered |= inputs.iter().all(|input| input.is_filtered),
-            // The first input of a recursion is its base, from which all rows descend.
-            _ => restriction.is_filtered |= !item.is_never_empty() && inputs.first().is_some_and(|it| it.is_filtered),
-        }
-        restriction.unrestricted_table_ids.extend(inputs.into_iter().flat_map(|input| input.unrestricted_table_ids));
-    }
-    restriction.is_filtered |= block.predicates.iter().any(|it| !it.list_variables().is_disjoint(claim_values));
-    if restriction.is_filtered {
-        restriction.unrestricted_table_ids.clear();
-    }
-    restriction
 }
 
 /// Returns the names that the tables of `replaced_by_queries` have in `schema`.

@@ -378,6 +378,19 @@ fn refuse_a_table_that_is_not_joined_to_the_guarded_rows() {
         "SELECT path FROM projects p LEFT JOIN issues i ON project_id = :other WHERE p.id = :id",
         "SELECT path FROM projects p LEFT JOIN issues i ON origin_id NOT IN (SELECT :other::int) WHERE p.id = :id",
         "SELECT (SELECT path FROM issues i WHERE id = :issue) FROM projects WHERE id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id
+         OR i.id IN (SELECT id FROM projects WHERE owner_id = :owner) WHERE p.id = :id",
+        "SELECT path FROM issues i JOIN projects q ON q.owner_id = :owner
+         JOIN projects p ON project_id = p.id OR origin_id = q.id WHERE p.id = :id",
+        "SELECT path FROM projects p LEFT JOIN members ON user_id = owner_id AND user_id = :user
+         JOIN issues i ON project_id = p.id OR user_id IS NULL WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id
+         OR path::timestamptz > now() - :age::interval WHERE p.id = :id",
+        "SELECT :guess < ANY (SELECT path FROM issues i WHERE id = :issue) FROM projects WHERE id = :id",
+        "SELECT max(path) FROM issues i, projects p WHERE p.id = :id GROUP BY p.id HAVING min(project_id) = p.id",
+        "SELECT path FROM projects p JOIN issues i ON i.id = :issue AND (project_id = p.id OR is_public) WHERE p.id = :id",
+        "SELECT title FROM projects, (SELECT (SELECT path FROM issues i WHERE id = :issue)) s (title)
+         WHERE id = :id AND (is_public OR owner_id = title)",
         "SELECT owner_id || path AS text FROM projects p, issues i WHERE p.id = :id",
         "SELECT path FROM issues i WHERE EXISTS (SELECT FROM projects WHERE id = :id)",
         "SELECT path FROM projects p, issues i LEFT JOIN members ON project_id = :id WHERE p.id = :id",
@@ -398,6 +411,13 @@ fn accept_a_table_that_is_joined_to_the_guarded_rows_or_to_a_claim() {
         "SELECT path FROM projects p JOIN issues i ON path LIKE owner_id || '%' WHERE p.id = :id",
         "SELECT path FROM projects p JOIN issues i ON project_id = p.id OR project_id IS NULL WHERE p.id = :id",
         "SELECT path FROM projects p JOIN issues ON project_id = p.id OR origin_id = p.id AND :moved WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id
+         OR EXISTS (SELECT FROM issues WHERE origin_id = i.id AND project_id = p.id AND path = :path) WHERE p.id = :id",
+        "SELECT path FROM projects p JOIN issues i ON project_id = p.id
+         OR EXISTS (SELECT FROM members WHERE user_id = path AND is_admin) WHERE p.id = :id AND i.id > :after",
+        "SELECT path FROM projects p LEFT JOIN issues ON project_id = p.id AND path = :path
+         LEFT JOIN members ON user_id = coalesce(path, owner_id) OR is_admin WHERE p.id = :id",
+        "SELECT path $own AND (path, id) > ((SELECT path FROM issues WHERE id = :last), (SELECT id FROM issues WHERE id = :last))",
         "SELECT path $own AND origin_id = :other OR origin_id = :id AND project_id = :other",
         "SELECT path FROM issues LEFT JOIN projects p ON p.id = project_id WHERE p.id = :id",
         "SELECT c.path FROM issues c LEFT JOIN issues i ON i.id = c.origin_id
@@ -426,6 +446,33 @@ fn accept_a_table_that_is_joined_to_the_guarded_rows_or_to_a_claim() {
          SELECT path FROM tree JOIN issues USING (id)",
     ];
     assert_eq!(Vec::from_iter(queries.into_iter().filter_map(|query| Some((query, find_key_error(query)?)))), []);
+}
+
+#[test]
+fn refuse_a_guard_that_compares_its_key_in_another_form() {
+    for (guard_condition, condition, is_refused) in [
+        ("lower(owner_id) = lower(:key)", "path = :key", true),
+        ("lower(owner_id) = :key", "path = :key", true),
+        ("owner_id = :key", "lower(path) = :key", true),
+        ("owner_id ILIKE :key", "path = :key", true),
+        ("id = :key::text::int", "path = :key", true),
+        ("id = :key::numeric::int", "project_id::numeric = :key", true),
+        ("owner_id = :key::text::varchar(3)", "path = :key", true),
+        ("owner_id IN (SELECT btrim(:key))", "path = :key", true),
+        ("owner_id IN (SELECT * FROM unnest(string_to_array(:key, ',')))", "path = :key", true),
+        ("lower(owner_id) = :key", "lower(path) = :key", false),
+        ("id::text = :key", "labels ->> 'project' = :key", false),
+        ("id = :key", "(labels ->> 'project')::int = :key", false),
+        ("owner_id = 'project:' || :key::int", "project_id = :key", false),
+        (":key LIKE owner_id || '%' AND length(:key) < 9", "path = :key", false),
+        ("id = (:key::int[])[1]", "project_id = ANY(:key)", false),
+        ("id = ANY(:key) HAVING count(*) = cardinality(:key)", "project_id = ANY(:key)", false),
+    ] {
+        let guard = format!("SELECT 1 FROM projects WHERE owner_id <> :jwt_sub AND {guard_condition}");
+        let error = find_guard_error(&guard, &format!("SELECT id FROM issues WHERE {condition}"));
+        let is_expected = error.as_ref().map(|message| message.contains("do not compare \"key\" alike"));
+        assert_eq!(is_expected, is_refused.then_some(true), "{guard_condition}: {error:?}");
+    }
 }
 
 #[test]
@@ -492,6 +539,12 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
         "SELECT 1 FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub WHERE b.user_id IS NULL",
         "SELECT CASE WHEN :jwt_sub = 'guest' THEN NULL ELSE user_id END AS value FROM members",
         "SELECT coalesce((SELECT 'hidden' $members), user_id) AS value FROM members",
+        "SELECT user_id FROM members LIMIT length(:jwt_sub)",
+        "SELECT user_id FROM members OFFSET length(:jwt_sub)",
+        "SELECT :jwt_sub::text IS NULL AS is_guest WHERE NOT EXISTS (SELECT $members)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $members AND :jwt_sub IS NOT NULL)",
+        "SELECT 1 WHERE (SELECT is_admin $members OR user_id = 'default' ORDER BY user_id = 'default' LIMIT 1)",
+        "SELECT 1 FROM members WHERE NOT EXISTS (SELECT WHERE user_id::timestamptz > now() - :jwt_sub::interval)",
         "SELECT :jwt_sub::text IN (SELECT user_id FROM members) AS value WHERE NOT EXISTS (SELECT $members)",
     ] {
         let error = compile_statement(statement).expect_err(statement);
@@ -507,6 +560,12 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
         "SELECT b.user_id IS NULL AS value FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub",
         "SELECT 1 WHERE NOT EXISTS (SELECT $members) AND :jwt_sub IS NOT NULL",
         "SELECT 1 $members OR :jwt_sub IS NULL",
+        "SELECT 1 WHERE :jwt_sub::text IS NULL OR NOT EXISTS (SELECT $members)",
+        "SELECT 1 FROM members WHERE is_admin OR :jwt_sub::text IS NOT NULL AND NOT EXISTS (SELECT $members)",
+        "SELECT CASE WHEN :jwt_sub::text IS NULL THEN NULL WHEN :jwt_sub = 'guest' THEN '' ELSE user_id END FROM members",
+        "WITH me AS (SELECT :jwt_sub::text AS id) SELECT 1 FROM me WHERE id IS NOT NULL AND NOT EXISTS (SELECT $members)",
+        "SELECT user_id FROM members LIMIT coalesce(length(:jwt_sub), 1)",
+        "SELECT m.is_admin FROM (SELECT * $members OR is_admin ORDER BY 1 LIMIT 10) page JOIN members m USING (user_id)",
         "SELECT 1 FROM members WHERE user_id = coalesce(:jwt_sub, 'guest')",
     ] {
         compile_statement(statement).unwrap_or_else(|error| panic!("{statement}: {error}"));

@@ -3,7 +3,7 @@
 use livejoin_data::Function;
 
 use crate::plan::{Scalar, Variable};
-use crate::relation::{Item, VariableSet};
+use crate::relation::{Block, Item, VariableSet};
 use crate::scalar::ScalarExt;
 
 impl Item {
@@ -26,7 +26,50 @@ impl Item {
             Self::Recursion(recursion) => (recursion.columns.iter())
                 .flat_map(|it| [(it.previous, [it.base].into()), (it.output, [it.base, it.step].into())])
                 .collect(),
-            _ => Vec::new(),
+            // Their outputs are stored, or computed by their inputs or by the enclosing recursion.
+            Self::Table(_)
+            | Self::Left { .. }
+            | Self::Semi(_)
+            | Self::TopK(_)
+            | Self::MaxOneRow(_)
+            | Self::PreviousRows(_) => Vec::new(),
+        }
+    }
+
+    /// Returns whether the item is a subquery of an expression, which has exactly one row.
+    pub fn is_scalar_subquery(&self) -> bool {
+        let has_one_row = |item: &Self| match item {
+            Self::Reduce(reduce) => reduce.group_key.is_empty(),
+            _ => matches!(item, Self::MaxOneRow(_) | Self::Map(..)),
+        };
+        matches!(self, Self::Left { input, .. } if input.items.iter().all(has_one_row))
+    }
+}
+
+/// Returns the items of `block` at any depth, each after those of its inputs.
+pub(super) fn list_nested_items(block: &Block) -> Vec<&Item> {
+    let list_items = |item| Item::list_inputs(item).into_iter().flat_map(list_nested_items).chain([item]);
+    block.items.iter().flat_map(list_items).collect()
+}
+
+/// Returns the conditions of `block` and the expressions of its items, at any depth.
+pub(super) fn list_expressions(block: &Block) -> Vec<&Scalar> {
+    let items = list_nested_items(block);
+    let predicates = items.iter().flat_map(|item| item.list_inputs()).chain([block]).flat_map(|it| &it.predicates);
+    predicates.chain(items.iter().flat_map(|item| item.list_scalars())).collect()
+}
+
+/// Returns `variables`, and the columns of `definitions` that have one of the result among their operands.
+pub(super) fn add_derived_columns(mut variables: VariableSet, definitions: &[(Variable, VariableSet)]) -> VariableSet {
+    loop {
+        let variable_count = variables.len();
+        for (column, operands) in definitions {
+            if !operands.is_disjoint(&variables) {
+                variables.insert(*column);
+            }
+        }
+        if variables.len() == variable_count {
+            return variables;
         }
     }
 }

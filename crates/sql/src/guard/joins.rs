@@ -1,77 +1,96 @@
-//! Finds a table of a guarded query whose rows do not depend on any value that the guard has tested.
+//! Finds the tables of a statement whose rows do not depend on any value that a guard has tested or a token has signed.
 //!
-//! The guard's parameters and the token's claims are *joined*. A condition that reads a joined value joins the other tables
-//! that it restricts, unless it also reads a parameter that the guard does not test. The analysis repeats that to a fixed point.
+//! Those values are *joined*. A condition that reads a joined value joins one other relation, unless a client can change its
+//! outcome with an untested parameter. The analysis repeats that to a fixed point.
 
-use super::definitions::split_quantified_subquery;
-use crate::plan::{Scalar, Variable};
+use livejoin_data::Function;
+
+use super::definitions::{list_nested_items, split_quantified_subquery};
+use super::dependencies::Dependencies;
+use crate::binder::BoundStatement;
+use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
-use crate::scalar::{ScalarExt, split_conjunction};
+use crate::scalar::{ScalarExt, split_conjunction, strip_is_true};
 use crate::window::WindowFunction;
 
-/// `tested` and `untested` are together all parameters and claims of the statement `block`.
-pub(super) fn find_unjoined_table(
-    block: &Block,
-    tested: VariableSet,
-    untested: VariableSet,
-) -> Option<&TableReference> {
-    let items = list_nested_items(block);
-    let tables = items.iter().filter(|item| matches!(item, Item::Table(_)));
-    let table_columns = Vec::from_iter(tables.map(|table| table.list_outputs()));
-    let definitions = Vec::from_iter(items.iter().flat_map(|item| item.list_definitions()));
-    let mut analysis = JoinAnalysis {
-        joinable: add_derived_columns(table_columns.iter().flatten().chain(&tested).copied().collect(), &definitions),
-        untested: add_derived_columns(untested, &definitions),
-        joined: tested,
-        table_columns,
-    };
-    loop {
-        let joined_count = analysis.joined.len();
-        analysis.analyze_block(block, VariableSet::new());
-        if analysis.joined.len() == joined_count {
-            return find_table_outside(block, block, &analysis.joined);
-        }
-    }
+/// Returns the tables that are joined to none of the `tested` parameters and claims of a guarded `statement`.
+pub(super) fn list_unjoined_tables(statement: &BoundStatement, tested: VariableSet) -> Vec<&TableReference> {
+    analyze_statement(statement, tested, false)
 }
 
-/// Returns a table of `block` without a `joined` column. Skips the uncorrelated copy of a subquery with which an `IN` of
+/// Returns the tables that no claim restricts, in a `statement` without a guard. Its own conditions can act as one.
+pub(crate) fn list_unrestricted_tables(statement: &BoundStatement) -> Vec<&TableReference> {
+    let claims = statement.variables.list_parameters().into_iter().filter(|it| statement.variables.is_claim(*it));
+    analyze_statement(statement, claims.collect(), true)
+}
+
+fn analyze_statement(statement: &BoundStatement, tested: VariableSet, accepts_gates: bool) -> Vec<&TableReference> {
+    let mut analysis = JoinAnalysis {
+        dependencies: &Dependencies::new(statement, &tested),
+        parameters: &statement.variables.list_parameters(),
+        tested: &tested,
+        accepts_gates,
+        follows_subqueries: true,
+        joined: tested.clone(),
+    };
+    analysis.analyze_to_fixed_point(&statement.block, &VariableSet::new());
+    list_tables_outside(&statement.block, &statement.block, &analysis.joined)
+}
+
+/// Returns the tables of `block` without a `joined` column. Skips the uncorrelated copy of a subquery with which an `IN` of
 /// `statement` tests for NULL.
-fn find_table_outside<'a>(statement: &Block, block: &'a Block, joined: &VariableSet) -> Option<&'a TableReference> {
+fn list_tables_outside<'a>(statement: &Block, block: &'a Block, joined: &VariableSet) -> Vec<&'a TableReference> {
     let is_null_test = |item: &Item| {
-        let Item::Map(column, _) = item else { return false };
-        let is_match = |expression: &Scalar| has_null_test(expression, *column);
+        let outputs = item.list_outputs();
+        let is_match = |expression: &Scalar| has_null_test(expression, &outputs);
         statement.predicates.iter().any(is_match) || statement.items.iter().any(|item| item.has_scalar(&is_match))
     };
-    block.items.iter().find_map(|item| match item {
-        Item::Table(table) => table.list_outputs().is_disjoint(joined).then_some(table),
-        Item::Left { input, .. } if input.items.last().is_some_and(is_null_test) => None,
-        _ => item.list_inputs().into_iter().find_map(|input| find_table_outside(statement, input, joined)),
-    })
+    let list_tables = |item: &'a Item| match item {
+        Item::Table(table) => Vec::from_iter(table.list_outputs().is_disjoint(joined).then_some(table)),
+        _ if item.is_scalar_subquery() && is_null_test(item) => Vec::new(),
+        _ => item.list_inputs().into_iter().flat_map(|input| list_tables_outside(statement, input, joined)).collect(),
+    };
+    block.items.iter().flat_map(list_tables).collect()
 }
 
-/// Returns whether the test for NULL of a quantified subquery in `expression` starts with `column`.
-fn has_null_test(expression: &Scalar, column: Variable) -> bool {
-    let test = split_quantified_subquery(expression).map(|(_, test)| test.as_disjunction().map_or(test, |it| &it[0]));
-    test.and_then(Scalar::as_variable) == Some(column)
-        || expression.as_call().is_some_and(|(_, operands)| operands.iter().any(|it| has_null_test(it, column)))
+/// Returns whether a quantified subquery in `expression` reads `columns` in its test for NULL, and nowhere else.
+fn has_null_test(expression: &Scalar, columns: &VariableSet) -> bool {
+    let is_among = |test: &Scalar| test.as_variable().is_some_and(|variable| columns.contains(&variable));
+    split_quantified_subquery(expression).is_some_and(|(has_match, test)| {
+        is_among(test.as_disjunction().map_or(test, |it| &it[0])) && !is_among(has_match)
+    }) || expression.as_call().is_some_and(|(_, operands)| operands.iter().any(|it| has_null_test(it, columns)))
 }
 
-struct JoinAnalysis {
-    /// One set per table reference.
-    table_columns: Vec<VariableSet>,
-    /// Excludes constants and the time, with which two unrelated tables may both be compared.
-    joinable: VariableSet,
-    /// The values that a client can change without changing the guard's result.
-    untested: VariableSet,
+#[derive(Clone)]
+struct JoinAnalysis<'a> {
+    dependencies: &'a Dependencies<'a>,
+    parameters: &'a VariableSet,
+    tested: &'a VariableSet,
+    /// Whether a *gate*, which is a condition on claims that reads no row of its block, acts as the guard of that block.
+    accepts_gates: bool,
+    /// False within a subquery below `OR`, which bounds the time of the analysis.
+    follows_subqueries: bool,
     joined: VariableSet,
 }
 
-impl JoinAnalysis {
+impl JoinAnalysis<'_> {
+    fn analyze_to_fixed_point(&mut self, block: &Block, excluded: &VariableSet) {
+        loop {
+            let joined_count = self.joined.len();
+            self.analyze_block(block, excluded.clone());
+            if self.joined.len() == joined_count {
+                return;
+            }
+        }
+    }
+
     /// The conditions of `block` do not restrict the rows that supply the `excluded` columns.
     fn analyze_block(&mut self, block: &Block, mut excluded: VariableSet) {
         excluded.extend(list_nested_items(block).into_iter().flat_map(list_unpartitioned_columns));
+        let gated_parameters = if self.accepts_gates { self.apply_gates(block) } else { VariableSet::new() };
         for predicate in &block.predicates {
-            self.join_columns(&self.list_joined_operands(predicate), &excluded);
+            self.join_columns(&self.list_joined_operands(predicate, block), &excluded);
+            self.join_columns(&self.list_compared_subqueries(predicate, block), &excluded);
         }
         let mut conditions = Vec::from_iter(&block.predicates);
         for item in block.items.iter().rev() {
@@ -86,18 +105,40 @@ impl JoinAnalysis {
             let outer_columns = if is_inner_join { VariableSet::new() } else { item.list_free_variables() };
             self.analyze_item(item, &(&excluded | &outer_columns));
         }
+        self.joined = &self.joined - &gated_parameters;
     }
 
     fn analyze_item(&mut self, item: &Item, excluded: &VariableSet) {
         if matches!(item, Item::Table(_)) && !item.list_outputs().is_disjoint(&self.joined) {
             self.joined.extend(item.list_outputs());
         }
-        for (column, operands) in item.list_definitions() {
-            if self.joined.contains(&column) {
-                self.join_columns(&operands, excluded);
-            } else if self.joinable.contains(&column) && (&operands & &self.joinable).is_subset(&self.joined) {
-                self.joined.insert(column);
+        let definitions = item.list_definitions();
+        for (column, operands) in &definitions {
+            // Each branch of a union has rows of its own.
+            let is_union = matches!(item, Item::UnionAll { .. } | Item::Recursion(_));
+            // A condition on an aggregate restricts neither the rows that another one reads, nor those that a client selects.
+            let is_opaque = matches!(item, Item::Reduce(_))
+                && (definitions.len() > 1 || self.dependencies.influenced.contains(column));
+            let source_count = self.list_sources(operands).len();
+            if self.joined.contains(column) {
+                if is_union || source_count <= 1 && !is_opaque {
+                    self.join_columns(operands, excluded);
+                }
+            } else if self.dependencies.joinable.contains(column)
+                && (operands & &self.dependencies.joinable).is_subset(&self.joined)
+                && source_count == 0
+                && !self.dependencies.is_chosen_total(*column)
+            {
+                self.joined.insert(*column);
             }
+        }
+        // `ANY` and `ALL` compare the rows of their subquery in such filters.
+        if let Item::Reduce(reduce) = item
+            && reduce.group_key.is_empty()
+            && let Some(filters) = reduce.aggregates.iter().map(|it| it.filter.as_ref()).collect::<Option<Vec<_>>>()
+        {
+            let operands = filters.into_iter().map(|filter| self.list_joined_operands(filter, &reduce.input));
+            self.join_columns(&operands.reduce(|left, right| &left & &right).unwrap_or_default(), excluded);
         }
         for input in item.list_inputs() {
             self.analyze_block(input, excluded - &list_unpartitioned_columns(item));
@@ -105,23 +146,187 @@ impl JoinAnalysis {
     }
 
     fn join_columns(&mut self, columns: &VariableSet, excluded: &VariableSet) {
-        self.joined.extend(&(columns & &self.joinable) - excluded);
+        self.joined.extend(&(columns & &self.dependencies.joinable) - excluded);
     }
 
-    /// Returns the variables that `predicate` relates to a joined one, for all values of the untested parameters.
-    fn list_joined_operands(&self, predicate: &Scalar) -> VariableSet {
-        let variables = predicate.list_variables();
-        if variables.is_disjoint(&self.untested) && !variables.is_disjoint(&self.joined) {
+    fn list_sources(&self, variables: &VariableSet) -> VariableSet {
+        self.dependencies.list_sources(variables, &self.joined)
+    }
+
+    /// Returns whether `variables` include a value that a client sets freely.
+    fn has_untested(&self, variables: &VariableSet) -> bool {
+        let is_gated = |variable| self.parameters.contains(variable) && self.joined.contains(variable);
+        variables.intersection(&self.dependencies.untested).any(|variable| !is_gated(variable))
+    }
+
+    /// Returns the joined values among `variables` that a client can select, or replace by NULL.
+    fn list_selectable(&self, variables: &VariableSet) -> VariableSet {
+        &(variables & &self.joined) & &self.dependencies.influenced
+    }
+
+    /// Returns the variables of `expression`, without the tested values that it only tests for NULL.
+    fn list_compared_variables(&self, expression: &Scalar) -> VariableSet {
+        match expression.as_call() {
+            Some((Function::IsNull, [operand])) => &operand.list_variables() - self.tested,
+            Some((_, operands)) => operands.iter().flat_map(|it| self.list_compared_variables(it)).collect(),
+            None => expression.list_variables(),
+        }
+    }
+
+    /// Returns whether a condition on `variables` relates at most one relation to a joined value, whatever a client sends.
+    fn is_join(&self, variables: &VariableSet) -> bool {
+        !variables.is_disjoint(&self.joined) && !self.has_untested(variables) && self.list_sources(variables).len() <= 1
+    }
+
+    /// Returns the variables that `predicate` of `block` relates to a joined one, for all values of the untested parameters.
+    fn list_joined_operands(&self, predicate: &Scalar, block: &Block) -> VariableSet {
+        if let Some(alternatives) = strip_is_true(predicate).as_disjunction() {
+            return self.list_common_operands(alternatives, block);
+        }
+        let variables = self.list_compared_variables(predicate);
+        if self.is_join(&variables) && self.needs_value_of_each(predicate, &self.list_selectable(&variables)) {
             return variables;
         }
-        let Some(alternatives) = predicate.as_disjunction() else { return VariableSet::new() };
-        alternatives.iter().fold(variables, |variables, alternative| {
-            let conjuncts = split_conjunction(alternative.clone());
-            let operands = VariableSet::from_iter(conjuncts.iter().flat_map(|it| self.list_joined_operands(it)));
-            let tables = self.table_columns.iter().filter(|columns| !columns.is_disjoint(&operands));
-            &variables & &tables.flatten().chain(&operands).copied().collect()
-        })
+        let arguments = self.list_arguments(predicate, block);
+        if self.is_join(&arguments) && self.list_selectable(&arguments).is_empty() {
+            arguments
+        } else {
+            VariableSet::new()
+        }
     }
+
+    /// Returns the scalar subqueries that `predicate` only compares with joined values, as the cursor of a page. Such a
+    /// subquery adds no row to the alternatives that do not read it.
+    fn list_compared_subqueries(&self, predicate: &Scalar, block: &Block) -> VariableSet {
+        let mut columns = &predicate.list_variables() & &self.dependencies.operand_subqueries;
+        let mut stack = vec![predicate];
+        while let Some(condition) = stack.pop().filter(|_| !columns.is_empty()) {
+            match strip_is_true(condition).as_call() {
+                Some((Function::And | Function::Or, operands)) => stack.extend(operands),
+                _ => columns = &columns - &(&condition.list_variables() - &self.list_joined_operands(condition, block)),
+            }
+        }
+        columns
+    }
+
+    /// Returns the variables of `predicate`. With gates, any subquery on a claim restricts the rows that it is correlated with.
+    fn list_arguments(&self, predicate: &Scalar, block: &Block) -> VariableSet {
+        let variables = self.list_compared_variables(predicate);
+        if self.accepts_gates { list_subquery_arguments(block, variables) } else { variables }
+    }
+
+    /// Returns the variables of the relations that each of `alternatives` joins, or admits whatever a client sends.
+    fn list_common_operands(&self, alternatives: &[Scalar], block: &Block) -> VariableSet {
+        let (mut operands, mut source_sets, mut reads_joined) = (VariableSet::new(), Vec::new(), false);
+        for alternative in alternatives {
+            let list_operands = |it| &self.list_joined_operands(it, block) | &self.list_subquery_operands(it);
+            let mut variables =
+                VariableSet::from_iter(split_conjunction(alternative.clone()).iter().flat_map(list_operands));
+            let is_join = !self.list_sources(&variables).is_empty();
+            if !is_join {
+                variables = self.list_arguments(alternative, block);
+            }
+            reads_joined |= is_join || !variables.is_disjoint(&self.joined);
+            let sources = self.list_sources(&variables);
+            let is_fixed = !self.has_untested(&variables) && self.list_selectable(&variables).is_empty();
+            // `OR :jwt_is_admin` admits all rows. With gates, so may one row that a claim selects.
+            let admits_all = sources.is_empty()
+                && self.dependencies.list_sources(&variables, self.tested).len() <= usize::from(self.accepts_gates);
+            match sources.len() {
+                _ if is_join => source_sets.push(sources),
+                0 if is_fixed && admits_all => {}
+                // The author admits these rows for every client, as with `OR project_id IS NULL`.
+                1 if is_fixed => source_sets.push(sources),
+                _ => return VariableSet::new(),
+            }
+            operands.extend(variables);
+        }
+        let sources = source_sets.into_iter().reduce(|left, right| &left & &right).unwrap_or_default();
+        operands.retain(|operand| {
+            let own_sources = self.list_sources(&[*operand].into());
+            reads_joined && !own_sources.is_empty() && own_sources.is_subset(&sources)
+        });
+        operands
+    }
+
+    /// Returns whether a NULL among `selectable` cannot make `predicate` true for all rows, as in `column = value`.
+    fn needs_value_of_each(&self, predicate: &Scalar, selectable: &VariableSet) -> bool {
+        let is_one_side = |operand: &Scalar| {
+            let variables = operand.list_variables();
+            variables.is_disjoint(selectable) || self.list_sources(&variables).is_empty()
+        };
+        let is_key = |side: &Scalar| side.as_variable().is_some_and(|it| selectable.iter().eq([&it]));
+        match strip_is_true(predicate).as_call() {
+            // A gate has tested only the parameter's own value.
+            _ if !selectable.is_disjoint(self.parameters) => predicate
+                .as_equality()
+                .or(predicate.as_array_membership())
+                .is_some_and(|it| is_key(it.0) || is_key(it.1)),
+            Some((Function::Not, [operand])) if let Some((Function::IsDistinctFrom, sides)) = operand.as_call() => {
+                sides.iter().all(is_one_side)
+            }
+            Some((Function::Compare(_) | Function::Any(_), sides)) if sides.iter().all(is_one_side) => true,
+            _ => selectable.iter().all(|variable| predicate.is_null_rejecting(&[*variable].into())),
+        }
+    }
+
+    /// Returns the outer columns that `condition` joins through `EXISTS` or `IN`.
+    fn list_subquery_operands(&self, condition: &Scalar) -> VariableSet {
+        let subquery = self.dependencies.find_required_subquery(condition).filter(|_| self.follows_subqueries);
+        let Some(subquery) = subquery else { return VariableSet::new() };
+        let mut analysis = Self { follows_subqueries: false, ..self.clone() };
+        analysis.analyze_to_fixed_point(subquery, &VariableSet::new());
+        &subquery.list_free_variables() & &analysis.joined
+    }
+
+    /// Joins all tables of `block` if it has a gate on claims alone. Returns the parameters that its conditions test against
+    /// a claim, which are joined only within `block`.
+    fn apply_gates(&mut self, block: &Block) -> VariableSet {
+        let mut conditions =
+            Vec::from_iter(block.predicates.iter().map(|predicate| self.list_arguments(predicate, block)));
+        let semi_joins = block.items.iter().filter(|item| matches!(item, Item::Semi(_)));
+        conditions.extend(semi_joins.map(Item::list_free_variables));
+        let mut gated = VariableSet::new();
+        for variables in conditions.iter().filter(|variables| !variables.is_disjoint(self.tested)) {
+            if variables.is_subset(self.tested) {
+                let tables = list_nested_items(block).into_iter().filter(|item| matches!(item, Item::Table(_)));
+                self.joined.extend(tables.flat_map(Item::list_outputs));
+            } else if variables.is_subset(self.parameters) {
+                gated.extend(variables);
+            }
+        }
+        for (left, right) in block.predicates.iter().filter_map(Scalar::as_equality) {
+            for (parameter, value) in [(left, right), (right, left)] {
+                let variables = value.list_variables();
+                let is_joined = self.is_join(&variables) && self.list_sources(&variables).is_empty();
+                gated.extend(parameter.as_variable().filter(|it| is_joined && self.parameters.contains(it)));
+            }
+        }
+        let gated = &gated - &self.joined;
+        self.joined.extend(&gated);
+        gated
+    }
+}
+
+/// Replaces each of `variables` that `block` computes by the variables that it is a function of.
+fn list_subquery_arguments(block: &Block, mut variables: VariableSet) -> VariableSet {
+    for item in block.items.iter().rev() {
+        let definitions = match item {
+            Item::Map(..) => item.list_definitions(),
+            Item::Reduce(reduce) if !reduce.group_key.is_empty() => item.list_definitions(),
+            _ if matches!(item, Item::Reduce(_)) || item.is_scalar_subquery() => {
+                let free_variables = item.list_free_variables();
+                item.list_outputs().into_iter().map(|output| (output, free_variables.clone())).collect()
+            }
+            _ => continue,
+        };
+        for (column, operands) in definitions {
+            if variables.remove(&column) {
+                variables.extend(operands);
+            }
+        }
+    }
+    variables
 }
 
 /// Returns the input columns of a window that are not in its partition key. A later condition on one of them keeps the
@@ -132,23 +337,4 @@ fn list_unpartitioned_columns(item: &Item) -> VariableSet {
         .filter(|window| window.calls.iter().any(|call| !matches!(call.function, WindowFunction::Ranking(_))))
         .flat_map(|window| input.list_outputs().into_iter().filter(|column| !window.partition.contains(column)))
         .collect()
-}
-
-fn list_nested_items(block: &Block) -> Vec<&Item> {
-    let nested_items = block.items.iter().flat_map(Item::list_inputs).flat_map(list_nested_items);
-    nested_items.chain(&block.items).collect()
-}
-
-fn add_derived_columns(mut variables: VariableSet, definitions: &[(Variable, VariableSet)]) -> VariableSet {
-    loop {
-        let variable_count = variables.len();
-        for (column, operands) in definitions {
-            if !operands.is_disjoint(&variables) {
-                variables.insert(*column);
-            }
-        }
-        if variables.len() == variable_count {
-            return variables;
-        }
-    }
 }

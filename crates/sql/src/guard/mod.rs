@@ -4,7 +4,7 @@
 //!
 //! 1. A guard selects only constants ([`columns`]), so its only outcome is whether it has a row.
 //! 2. The query uses a guarded parameter as a key ([`key_uses`]), so a value selects only the rows that are equal to it.
-//!    Each other table is joined to those rows or to a claim ([`joins`]).
+//!    The guard compares it in the same form ([`key_forms`]). Each other table is joined to those rows or to a claim ([`joins`]).
 //! 3. The guard must also pass for each element of a guarded array ([`elements`]), so an array reads only the keys that
 //!    the client could read one at a time.
 //!
@@ -15,8 +15,10 @@
 
 mod columns;
 mod definitions;
+mod dependencies;
 mod elements;
 mod joins;
+mod key_forms;
 mod key_uses;
 mod optional_claims;
 mod rows;
@@ -24,12 +26,13 @@ mod rows;
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
+pub(crate) use self::joins::list_unrestricted_tables;
+use self::key_forms::KeyComparisons;
 pub(crate) use self::optional_claims::check_optional_claim;
 use crate::binder::BoundStatement;
 use crate::error::{Result, bail, format_suggestion};
 use crate::plan::Variable;
 use crate::query::{Parameter, Query};
-use crate::relation::Block;
 
 /// Fails unless `guard`, which is defined at `location`, has the form of a guard.
 pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> {
@@ -58,17 +61,17 @@ pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> 
     Ok(())
 }
 
-/// Returns `guarded` with `guard`, which has passed [`check_guard_form`]. `statement` is the bound statement of `guarded`.
+/// Returns `guarded` with `guard`, which has passed [`check_guard_form`]. `statement` and `guard_statement` are theirs.
 /// `declared_names` are the parameters after `with` in its annotation, which is at `location`.
 pub(crate) fn apply_guard(
     mut guarded: Query,
     statement: &BoundStatement,
     mut guard: Query,
+    guard_statement: &BoundStatement,
     declared_names: &[String],
     location: Location,
 ) -> Result<Query> {
-    let (block, parameters) =
-        (&statement.block, Vec::from_iter((0..statement.variables.parameter_count as u32).map(Variable)));
+    let (block, parameters) = (&statement.block, Vec::from_iter(statement.variables.list_parameters()));
     let (query_name, guard_name) = (&guarded.name, &guard.name);
     let client_parameters = guard.parameters.iter().enumerate().filter(|(_, parameter)| parameter.claim.is_none());
     let client_names = client_parameters.clone().map(|(_, parameter)| parameter.name.as_str());
@@ -103,34 +106,41 @@ pub(crate) fn apply_guard(
                  \"column = ANY(:{name})\" in WHERE, or write {declaration} if the guard permits all that a value reads"
             );
         }
+        let key = KeyComparisons::new(statement, parameters[own_index]);
+        let guard_key = KeyComparisons::new(guard_statement, Variable(guard_index as u32));
+        let forms = &key.list_stored_forms() | &guard_key.list_stored_forms();
+        let unequal_folding = forms.iter().flatten().next().filter(|_| forms.len() > 1);
+        if let Some(folding) = guard_key.find_parameter_folding().or(unequal_folding.cloned()) {
+            bail!(
+                location,
+                "guard query \"{guard_name}\" and query \"{query_name}\" do not compare \"{name}\" alike, and with \
+                 {folding} the permission for one key may apply to others; write \"value = :{name}\" with the same \
+                 functions of the value in both, or write {declaration} if the guard permits all that a value reads"
+            );
+        }
         if data_type.get_element_type().is_some() {
             guarded.guard_array_indexes.push(guard_index);
         }
     }
     if guard.parameters.iter().any(|it| it.claim.is_none() && !declared_names.contains(&it.name)) {
-        check_joins(&guarded, block, &parameters, &guard, location)?;
+        check_joins(&guarded, statement, &guard, location)?;
     }
     share_defaults(&guarded, &mut guard, location)?;
     Ok(guarded.attach_guard(guard))
 }
 
-fn check_joins(
-    guarded: &Query,
-    block: &Block,
-    parameters: &[Variable],
-    guard: &Query,
-    location: Location,
-) -> Result<()> {
-    let (tested, untested) = parameters.iter().partition(|variable| {
+fn check_joins(guarded: &Query, statement: &BoundStatement, guard: &Query, location: Location) -> Result<()> {
+    let mut tested = statement.variables.list_parameters();
+    tested.retain(|variable| {
         // The others are the values of a filter.
         let Some(Parameter { name, claim, .. }) = guarded.parameters.get(variable.get_index()) else { return false };
         claim.is_some() || guard.parameters.iter().any(|parameter| parameter.name == *name)
     });
-    let Some(table) = joins::find_unjoined_table(block, tested, untested) else { return Ok(()) };
+    let Some(table) = joins::list_unjoined_tables(statement, tested).first().copied() else { return Ok(()) };
     bail!(
         location,
         "query \"{}\" does not join \"{}\" to the rows that guard query \"{}\" permits, so a client may read its \
-         other rows; join it by a condition without unguarded parameters, before any window function reads it, or \
+         other rows; join it by a condition without unguarded parameters, also in its subqueries, before any window function reads it, or \
          read it in a separate query",
         guarded.name,
         table.alias,
