@@ -63,6 +63,9 @@ pub struct WriterState {
     /// The log's restart number at the newest of `position_gaps`.
     #[serde(default)]
     pub restart_number: u64,
+    /// Below this position, the simulated primary's log may have the rows of `livejoin.mutations` in other partitions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mutation_rows_position: Option<u64>,
 }
 
 /// Stored before a failover's fork. The failover has happened if the log has that fork.

@@ -67,4 +67,12 @@ async fn keep_the_rows_of_mutations_when_the_partition_count_changes() {
             assert_eq!(query_mutations(&cluster, client_id, version).await, *rows, "{partition_count} partitions");
         }
     }
+
+    // The fork keeps the last partition count, and discards all copies.
+    let [_, timeline, position] = [0, 1, 2].map(|index| &expected_rows[3].1[0][index]);
+    let body = json!({"timeline": timeline, "position": position}).to_string();
+    let version = cluster.post_to_primary("/v1/admin/rewind", body).await.unwrap();
+    for (client_id, rows) in &expected_rows[..4] {
+        assert_eq!(query_mutations(&cluster, client_id, version).await, *rows, "after the rewind");
+    }
 }

@@ -34,6 +34,7 @@ impl<Caller> Primary<Caller> {
             || self.is_directory_due()
             || self.node.get_requested_fork().is_some()
             || self.needs_routing_update()
+            || self.is_mutation_wait_due()
     }
 
     pub(super) fn is_directory_due(&self) -> bool {
@@ -49,6 +50,8 @@ impl<Caller> Primary<Caller> {
             self.start_position_gap(environment);
         } else if self.is_directory_due() {
             self.deploy_directory(environment);
+        } else if self.is_mutation_wait_due() {
+            self.end_mutation_wait(environment);
         } else {
             self.update_routings(environment);
         }
@@ -127,10 +130,9 @@ impl<Caller> Primary<Caller> {
         if head.index == 0 { 0 } else { head.version.position + 1 }
     }
 
-    pub(super) fn start_deploy(&mut self, environment: &dyn Environment, application: Application) -> Version {
+    pub(super) fn start_deploy(&mut self, environment: &dyn Environment, mut application: Application) -> Version {
         let mut position = self.get_deploy_position();
-        position +=
-            u64::from(self.copy_mutation_rows(environment, application.get_schema().partition_count, usize::MAX));
+        position += u64::from(self.complete_mutation_rows(environment, &mut application));
         if position > 0 && application.reads_clock() && !self.node.replica.has_clock_readers() {
             self.add_tick(environment.get_unix_time_us() as i64);
             position += 1;

@@ -6,10 +6,10 @@
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
 use livejoin_sql::{Application, FailoverIntent};
-use livejoin_writer::withdraw_routings;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Primary;
+use super::mutation_rows::withdraw_derived_rows;
 use crate::{ApiError, Outcome};
 
 const INTENT_COUNT_MAX: usize = 100;
@@ -51,10 +51,8 @@ impl<Caller> Primary<Caller> {
         if self.is_expired(fork_position) {
             return Some(Err(ApiError::PositionNotRetained { position: fork_position, version: head }));
         }
-        let mut application = match withdraw_routings(current.get_schema(), fork_position) {
-            Some(schema) => current.replace_schema(schema),
-            None => Application::clone(&current),
-        };
+        let mut application =
+            withdraw_derived_rows(&current, fork_position).unwrap_or_else(|| Application::clone(&current));
         let intents = &mut application.writer_state.failovers;
         intents.retain(|intent| intent.key_hash != key_hash);
         let record_position = self.get_deploy_position();

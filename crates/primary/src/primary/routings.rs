@@ -6,9 +6,10 @@
 use livejoin_cluster::Environment;
 use livejoin_data::{Route, Routing, Schema};
 use livejoin_sql::{Application, RequiredRoutings};
-use livejoin_writer::{FanOutLimits, RoutingDeploy, withdraw_routings};
+use livejoin_writer::{FanOutLimits, RoutingDeploy};
 
 use super::Primary;
+use super::mutation_rows::withdraw_derived_rows;
 use crate::Request;
 
 /// A backfill adds rows only while fewer bytes wait for the log, which bounds the delay of transactions.
@@ -117,8 +118,8 @@ impl<Caller> Primary<Caller> {
     /// Starts the deploy that must precede a fork at `position`, if there is one. Returns whether it did.
     pub(super) fn start_withdrawal(&mut self, environment: &dyn Environment, position: u64) -> bool {
         let current = self.node.replica.get_application().expect("an application is deployed").clone();
-        let Some(schema) = withdraw_routings(current.get_schema(), position) else { return false };
-        self.start_deploy(environment, current.replace_schema(schema));
+        let Some(application) = withdraw_derived_rows(&current, position) else { return false };
+        self.start_deploy(environment, application);
         true
     }
 
