@@ -5,6 +5,7 @@ use anyhow::{Context, ensure};
 use crate::connection::{Connection, PostgresUrl, quote_identifier};
 use crate::event_trigger::TRIGGER_NAME;
 use crate::server::URL_VARIABLE;
+use crate::session::slot_lock::lock_slot_exclusively;
 use crate::setup::{SlotName, read_slot};
 
 #[derive(Debug, clap::Args)]
@@ -22,12 +23,15 @@ pub struct RemovalOptions {
 pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
     let mut connection = Connection::open_for_queries(&options.postgres, "livejoin-remove-slot").await?;
     let name = options.postgres_slot.as_str();
-    match read_slot(&mut connection, &options.postgres_slot).await? {
-        Some(slot) => {
-            ensure!(slot.is_compatible, "slot \"{name}\" belongs to another database or plugin");
-            if let Some(pid) = slot.active_pid {
-                anyhow::bail!("slot \"{name}\" is in use by backend {pid}; stop all sources first");
-            }
+    let source_pid = lock_slot_exclusively(&mut connection, &options.postgres_slot).await?;
+    let slot = read_slot(&mut connection, &options.postgres_slot).await?;
+    let is_compatible = slot.as_ref().is_none_or(|slot| slot.is_compatible);
+    ensure!(is_compatible, "slot \"{name}\" belongs to another database or plugin");
+    if let Some(pid) = slot.as_ref().and_then(|slot| slot.active_pid).or(source_pid) {
+        anyhow::bail!("slot \"{name}\" is in use by backend {pid}; stop all sources first");
+    }
+    match slot {
+        Some(_) => {
             drop_object(&mut connection, "slot", name, &format!("SELECT pg_drop_replication_slot('{name}')")).await?;
         }
         None => println!("slot \"{name}\" does not exist"),

@@ -14,6 +14,7 @@ mod expected_failures;
 mod faults;
 mod freshness;
 mod generated;
+mod leases;
 mod locks;
 mod migrations;
 mod name_collisions;

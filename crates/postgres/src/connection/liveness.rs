@@ -23,6 +23,9 @@ impl Connection {
         }
         let mut is_suspect = false;
         loop {
+            if self.lease.is_receiving_rows {
+                self.send_due_renewal().await?;
+            }
             let received_bytes = self.wire.received_bytes;
             if let Ok(result) = timeout(SILENCE_INTERVAL, self.wire.receive_message()).await {
                 return result;
@@ -45,7 +48,7 @@ impl Connection {
 /// A failed probe proves nothing, and returns false.
 fn is_backend_inactive(url: &PostgresUrl, pid: u32) -> BoxFuture<'_, bool> {
     let probe = async move {
-        let mut connection = Connection::open_for_queries(url, "livejoin-probe").await?;
+        let mut connection = Connection::open_for_probe(url).await?;
         connection
             .query_json(&format!(
                 "SELECT to_json(NOT EXISTS (SELECT FROM pg_stat_activity

@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod encoding;
+mod lease;
 mod liveness;
 mod parameters;
 mod startup;
@@ -22,6 +23,8 @@ use serde::de::DeserializeOwned;
 
 use self::confirmation::Confirmation;
 use self::encoding::Converter;
+pub(crate) use self::lease::renew_leases_during;
+use self::lease::{Lease, STREAM_SETTINGS_SQL, build_lease_sql};
 use self::parameters::Parameters;
 pub(crate) use self::wire::ServerError;
 use self::wire::Wire;
@@ -34,7 +37,7 @@ const SAFE_SEARCH_PATH: &str = "search_path = pg_catalog, pg_temp";
 /// reloads its configuration.
 const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
     SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
-    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET statement_timeout = 0; SET lock_timeout = 0;
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
     SET quote_all_identifiers = off;
     SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
@@ -44,6 +47,11 @@ const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgre
 /// transaction.
 const STARTUP_NAME_SQL: &str = "SET LOCAL statement_timeout = 0;
     SELECT reset_val FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'application_name'";
+
+const PROBE_NAME: &str = "livejoin-probe";
+
+/// As the message of a failed connection attempt names it.
+pub(crate) const TOO_MANY_CONNECTIONS: &str = "SQLSTATE 53300";
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -84,6 +92,7 @@ pub(crate) struct Connection {
     /// `None` until the connection is set up.
     backend_pid: Option<u32>,
     confirmation: Confirmation,
+    lease: Lease,
     converter: Option<Arc<Converter>>,
     /// See [`Converter::convert_message`].
     is_in_segment: bool,
@@ -119,6 +128,17 @@ impl Connection {
         Self::open(url, application_name, "false").await
     }
 
+    /// Opens a connection for a few queries. WAL senders have a limit of their own, so one is usually free when an
+    /// application has reached `max_connections`.
+    pub async fn open_for_probe(url: &PostgresUrl) -> Result<Self> {
+        match Self::open_for_queries(url, PROBE_NAME).await {
+            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) => {
+                Self::open_for_replication(url, PROBE_NAME).await.map_err(|_| error)
+            }
+            result => result,
+        }
+    }
+
     /// Opens a connection that accepts replication commands as well as SQL.
     pub async fn open_for_replication(url: &PostgresUrl, application_name: &str) -> Result<Self> {
         Self::open(url, application_name, "database").await.map_err(|error| {
@@ -143,6 +163,7 @@ impl Connection {
             url: url.clone(),
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
+            lease: Lease::new(),
             converter: None,
             is_in_segment: false,
         };
@@ -162,7 +183,9 @@ impl Connection {
                  \"{startup_name}\", not \"{application_name}\"; use the host and port of PostgreSQL itself"
             )));
         }
-        self.query_json(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; SELECT pg_backend_pid()")).await
+        let lease_sql = build_lease_sql();
+        self.query_json(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; {lease_sql}; SELECT pg_backend_pid()"))
+            .await
     }
 
     #[cfg(test)]
@@ -176,7 +199,7 @@ impl Connection {
 
     /// After an error of the statement, the connection stays usable.
     pub async fn execute(&mut self, sql: &str) -> Result<QueryResult> {
-        self.wire.send_messages(|output| frontend::query(sql, output)).await?;
+        self.send_statement(sql).await?;
         self.receive_result(usize::MAX).await
     }
 
@@ -193,7 +216,9 @@ impl Connection {
         let mut statement_error = None;
         loop {
             match self.receive_response().await {
-                Ok(Message::RowDescription(_)) => result = QueryResult::default(),
+                Ok(Message::RowDescription(_)) => {
+                    (result, self.lease.is_receiving_rows) = (QueryResult::default(), true)
+                }
                 Ok(Message::DataRow(body)) => {
                     let mut ranges = body.ranges();
                     result.column_count = ranges.size_hint().0;
@@ -205,7 +230,10 @@ impl Connection {
                         return Ok(QueryResult { is_partial: true, ..result });
                     }
                 }
-                Ok(Message::ReadyForQuery(_)) => return statement_error.map_or(Ok(result), Err),
+                Ok(Message::ReadyForQuery(_)) => {
+                    self.lease.is_receiving_rows = false;
+                    return statement_error.map_or(Ok(result), Err);
+                }
                 Ok(_) => {}
                 Err(SourceError::Server(error)) if error.is_recoverable() => {
                     statement_error = Some(SourceError::Server(error));
@@ -221,7 +249,7 @@ impl Connection {
             Some(_) => &format!("{UNCONVERTED_SQL}; {sql}; SET client_encoding = UTF8"),
             None => sql,
         };
-        self.wire.send_messages(|output| frontend::query(sql, output)).await
+        self.send_statement(sql).await
     }
 
     /// Returns the next rows, which exceed `bytes_target` by less than one row. Text that has no UTF-8 form is returned as
@@ -254,7 +282,8 @@ impl Connection {
 
     /// Sends `command`, a `START_REPLICATION`. `receive_copy_data` then returns its messages.
     async fn start_copy(&mut self, command: &str) -> Result<()> {
-        self.wire.send_messages(|output| frontend::query(command, output)).await?;
+        self.execute(STREAM_SETTINGS_SQL).await?;
+        self.send_statement(command).await?;
         while !matches!(self.wire.receive_message().await?, Message::CopyOutResponse(_)) {}
         Ok(())
     }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::SessionConfig;
 use super::handle::SourceHandle;
 use super::progress::Progress;
-use super::table_reader::{PageRange, TableReader, check_copied_tables};
+use super::table_reader::{PageRange, TableReader, check_copied_tables, open_copy_connection};
 use super::target::Target;
 use crate::connection::{Connection, format_id_array, get_lsn, get_text, quote_literal};
 use crate::error::{Result, SourceError};
@@ -25,7 +25,7 @@ use crate::tables::CopySnapshot;
 
 const CONCURRENT_COPY_COUNT_MAX: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
@@ -33,9 +33,6 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
 /// The longest pause of the stream while a copy waits for delivered commits to become visible.
 const STREAM_PAUSE_MAX: Duration = Duration::from_millis(100);
 const STREAM_PAUSE_INTERVAL: Duration = Duration::from_millis(500);
-
-/// How often a copy tests whether it blocks a migration, behind which the application's own queries would queue.
-const BLOCKING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 const SNAPSHOT_SQL: &str =
     "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT pg_current_snapshot(), pg_current_wal_insert_lsn()";
@@ -103,8 +100,7 @@ impl Backfills<'_> {
     }
 
     async fn copy_table(&self, mapping: Arc<TableMapping>) -> Result<()> {
-        let mut connection = Connection::open_for_queries(&self.config.url, "livejoin-copy").await?;
-        self.target.check_equal(&Target::read(&mut connection).await?)?;
+        let mut connection = open_copy_connection(self.config, self.target).await?;
         if !mapping.upstream.is_published() {
             // The next catalog check finds the change, and the table is requested again.
             return publish_table(&mut connection, &mapping.upstream, &self.config.slot_name).await;
@@ -135,7 +131,7 @@ impl Backfills<'_> {
                     BackfillStart::Cancelled => return Ok(None),
                     BackfillStart::SnapshotTooOld => connection.execute("ROLLBACK").await?,
                 };
-                sleep(CAPACITY_POLL_INTERVAL).await;
+                sleep(SNAPSHOT_RETRY_DELAY).await;
             }
             drop(stream_guard);
             sleep(STREAM_PAUSE_INTERVAL).await;
@@ -147,23 +143,18 @@ impl Backfills<'_> {
         let mut reader = TableReader::new(mapping);
         reader.open_cursor(connection, PageRange::default()).await?;
         let mut progress = Progress::without_bar(mapping.upstream.estimated_row_count);
-        let mut blocking_check_at = Instant::now();
+        let poll_capacity = || async {
+            match self.handle.call(move |ingest| ingest.get_copy_state(id)).await? {
+                CopyState::AcceptsRows(row_count) => Ok(Some(row_count)),
+                CopyState::Full => Ok(None),
+                CopyState::Discarded => Err(SourceError::CatalogChanged),
+            }
+        };
         while let Some(rows) = reader.fetch_rows(connection).await? {
             progress.add_rows(&mapping.upstream.qualified_name, rows.len());
             self.handle.send(move |ingest| ingest.add_copied_rows(id, &rows)).await?;
-            loop {
-                if Instant::now() >= blocking_check_at {
-                    blocking_check_at = Instant::now() + BLOCKING_CHECK_INTERVAL;
-                    if reader.is_blocking_others(connection, &self.config.url).await? {
-                        return Err(SourceError::LockRequested);
-                    }
-                }
-                match self.handle.call(move |ingest| ingest.get_copy_state(id)).await? {
-                    CopyState::AcceptsRows(row_count) => break reader.limit_fetch(row_count),
-                    CopyState::Full => sleep(CAPACITY_POLL_INTERVAL).await,
-                    CopyState::Discarded => return Err(SourceError::CatalogChanged),
-                }
-            }
+            let row_count_max = reader.wait_for_capacity(connection, &self.config.url, poll_capacity).await?;
+            reader.limit_fetch(row_count_max);
         }
         check_copied_tables(connection, &relation_ids).await?;
         connection.execute("COMMIT").await.map(drop)

@@ -282,7 +282,7 @@ pub(super) async fn read_mapping(
         // The session's thread has to send heartbeats meanwhile.
         let (files, previous) = (source.clone(), previous.clone());
         let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));
-        compilation.await.expect("the compiler does not panic")
+        connection.renew_lease_during(compilation).await?.expect("the compiler does not panic")
     };
     // The stream waits meanwhile, and describing 10,000 tables takes seconds. Only an error can depend on the other tables:
     // they may have a query's enum, the partition column, or the name to suggest.

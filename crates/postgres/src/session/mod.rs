@@ -14,6 +14,7 @@ mod publication;
 mod refusal_timer;
 mod revert_guard;
 mod schema_guard;
+pub(crate) mod slot_lock;
 mod snapshot;
 mod snapshot_copy;
 mod stream;
@@ -33,10 +34,11 @@ use self::backfill::Backfills;
 use self::catalog_watcher::{CatalogWatcher, compile_sources};
 use self::handle::SourceHandle;
 pub(crate) use self::revert_guard::TableStates;
+use self::slot_lock::{lock_slot_shared, terminate_predecessors};
 use self::stream::StreamStart;
 use self::target::Target;
 use self::target::run_probe;
-use crate::connection::{Connection, PostgresUrl};
+use crate::connection::{Connection, PostgresUrl, TOO_MANY_CONNECTIONS};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables, read_slot};
@@ -48,10 +50,6 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A failed snapshot is repeated after this multiple of its duration, which bounds the load on PostgreSQL.
 const SNAPSHOT_RETRY_FACTOR: u32 = 2;
-/// As the message of a failed connection attempt names it.
-const TOO_MANY_CONNECTIONS: &str = "SQLSTATE 53300";
-const TERMINATE_TIMEOUT_MS: u32 = 200;
-const TERMINATE_ATTEMPT_COUNT: u32 = 25;
 
 pub(crate) struct SessionConfig {
     pub url: PostgresUrl,
@@ -315,8 +313,7 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Refuses the slot of another log. Ends the connection by which a previous source of this log, which may be paused,
-    /// still holds the slot.
+    /// Refuses the slot of another log. Ends the backends of this log's previous sources, which may be paused or lost.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {
         // A source that was fenced without noticing must not disturb its successor.
         let confirmation_id = self.handle.call(|ingest| ingest.request_confirmation()).await?;
@@ -329,22 +326,17 @@ impl Session<'_> {
                  cluster is gone, run SELECT pg_drop_replication_slot('{name}')"
             )));
         }
-        let Some(Slot { active_pid: Some(pid), holder_name, .. }) = slot else { return Ok(()) };
-        if holder_name.as_deref() != Some(application_name) {
+        let name = &self.config.slot_name;
+        if let Some(Slot { active_pid: Some(pid), holder_name, .. }) = slot
+            && holder_name.as_deref() != Some(application_name)
+        {
             return Err(SourceError::Setup(format!(
                 "slot \"{}\" is in use by backend {pid}, which is no source of this log",
-                self.config.slot_name.as_str()
+                name.as_str()
             )));
         }
-        // A backend whose socket is full blocks again on the message of its termination, until a further signal.
-        let sql = format!(
-            "SELECT pg_terminate_backend({pid}, {TERMINATE_TIMEOUT_MS}) FROM pg_replication_slots WHERE active_pid = {pid}"
-        );
-        for _ in 0..TERMINATE_ATTEMPT_COUNT {
-            if self.control.execute(&sql).await?.get_row_count() == 0 {
-                break;
-            }
-        }
-        Ok(())
+        terminate_predecessors(&mut self.control, name, slot.and_then(|slot| slot.active_pid)).await?;
+        lock_slot_shared(&mut self.control, name).await?;
+        lock_slot_shared(&mut self.replication, name).await
     }
 }

@@ -108,6 +108,7 @@ impl Session<'_> {
                 guard: &mut guard,
                 progress,
                 snapshot_lsn: lsn,
+                wal_checked_at: tokio::time::Instant::now(),
             }),
         };
         omitted_ids.extend(copy.copy_tables(&mut self.replication, &tables).await?);
@@ -185,7 +186,7 @@ impl Session<'_> {
         // standby. A scan of a table or a catalog would set the hint bits of an abort on the rows of the former.
         let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
         let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
-        wait_for_visibility(&mut self.control, hidden_xids).await?;
+        self.replication.renew_lease_during(wait_for_visibility(&mut self.control, hidden_xids)).await??;
         Ok(lsn)
     }
 }

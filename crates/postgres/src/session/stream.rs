@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Session;
 use super::catalog_watcher::CatalogWatcher;
+use super::handle::SourceHandle;
 use super::pacing::ReadPacer;
 use super::subtransactions::SubtransactionTracker;
 use crate::connection::Connection;
@@ -21,7 +22,7 @@ use crate::decoder::{Event, KEEPALIVE_TAG, PROTOCOL_VERSION, find_committed_xid,
 use crate::error::{Reload, Result, SourceError};
 use crate::event_reader::EventReader;
 use crate::source::{Ingest, Observation};
-use crate::tables::RowConverters;
+use crate::tables::{CatalogCheck, RowConverters};
 use crate::visibility::XidSnapshot;
 
 /// At this size a batch is applied at once. PostgreSQL then waits for the socket, and the WAL is the buffer.
@@ -47,10 +48,6 @@ const MARKER_SQL: &str = "SELECT pg_logical_emit_message(true, 'livejoin', '')";
 
 /// PostgreSQL sends an open transaction in segments of about this size. Other commits wait for at most one of them.
 const SEGMENT_SIZE_SQL: &str = "SET logical_decoding_work_mem = '16MB'";
-
-/// A fast shutdown of PostgreSQL waits for a paused source until this timeout, which is 60 s by default and may be off.
-const SENDER_TIMEOUT_SQL: &str = "SELECT set_config(name, least(nullif(setting::integer, 0), 15000)::text, false)
-    FROM pg_settings WHERE name = 'wal_sender_timeout'";
 
 const FLUSH_LSN_SQL: &str = "SELECT pg_current_wal_flush_lsn()";
 
@@ -108,6 +105,27 @@ fn apply_step<'a>(ingest: &mut Ingest<'a>, step: impl FnOnce(&mut Ingest<'a>) ->
         true => BatchOutcome::Suspended,
         false => BatchOutcome::Applied { needs_commit: ingest.needs_commit(), converters: ingest.list_converters() },
     })
+}
+
+/// Waits for the log, and applies one batch. Returns the fields of `BatchOutcome::Applied`.
+async fn apply_events(
+    handle: &SourceHandle,
+    stream_lock: &Mutex<()>,
+    events: Vec<Result<Event>>,
+    check: CatalogCheck,
+) -> Result<(bool, RowConverters)> {
+    handle.wait_until(|ingest| ingest.has_capacity()).await?;
+    let _guard = stream_lock.lock().await;
+    let mut outcome = handle.call(move |ingest| apply_step(ingest, |it| it.apply_events(events, check))).await??;
+    loop {
+        match outcome {
+            BatchOutcome::Suspended => {
+                handle.wait_until(|ingest| ingest.can_continue_batch()).await?;
+                outcome = handle.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
+            }
+            BatchOutcome::Applied { needs_commit, converters } => return Ok((needs_commit, converters)),
+        }
+    }
 }
 
 /// Waits until PostgreSQL's sessions see the commits of `hidden_xids`.
@@ -239,7 +257,6 @@ impl Session<'_> {
             ("streaming", "true"),
         ];
         replication.execute(SEGMENT_SIZE_SQL).await?;
-        replication.execute(SENDER_TIMEOUT_SQL).await?;
         let (StreamStart::Anchor(start_lsn) | StreamStart::NewSlot(start_lsn)) = start;
         replication.start_replication(name, start_lsn, &options).await?;
         // A former source that was paused may have created the slot anew, and PostgreSQL would skip ahead silently.
@@ -280,21 +297,8 @@ impl Session<'_> {
                         check = watcher.check_catalog(control, handle, config).await?;
                     }
                     subtransactions.find_rollbacks(control, &messages, &mut check).await?;
-                    handle.wait_until(|ingest| ingest.has_capacity()).await?;
-                    let _guard = stream_lock.lock().await;
-                    let mut outcome =
-                        handle.call(move |ingest| apply_step(ingest, |it| it.apply_events(events, check))).await??;
-                    loop {
-                        match outcome {
-                            BatchOutcome::Suspended => {
-                                handle.wait_until(|ingest| ingest.can_continue_batch()).await?;
-                                outcome = handle.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
-                            }
-                            BatchOutcome::Applied { needs_commit, converters } => {
-                                return Ok((needs_commit, converters));
-                            }
-                        }
-                    }
+                    // The heartbeats would keep a server that shuts down waiting for as long as the log is full.
+                    control.renew_lease_during(apply_events(handle, stream_lock, events, check)).await?
                 };
                 let (needs_commit, converters) = stream.run_with_heartbeats(apply_batch).await?;
                 stream.reader.converters = converters;

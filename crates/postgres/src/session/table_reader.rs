@@ -1,10 +1,14 @@
 //! Reads the rows of one table in the snapshot of the connection's transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use livejoin_data::Bump;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::run_probe;
+use super::slot_lock::lock_slot_shared;
+use super::target::Target;
+use super::{SessionConfig, run_probe};
 use crate::connection::{Connection, PostgresUrl, QueryResult, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::mapping::TableMapping;
@@ -13,6 +17,16 @@ use crate::tables::CopiedRow;
 
 const FETCH_BYTES_TARGET: usize = 2 << 20;
 const FETCH_ROW_COUNT_INITIAL: usize = 16;
+
+const QUERY_CANCELED: &str = "57014";
+
+const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// How often a copy tests whether it blocks a migration, behind which the application's own queries would queue.
+const BLOCKING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A copy is abandoned once that test has failed for this long.
+const BLOCKING_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The pages from `start` (inclusive) to `end` (exclusive) of a table, or of each of its partitions. `None` is no bound.
 #[derive(Clone, Copy, Default)]
@@ -42,12 +56,18 @@ pub(super) struct TableReader<'a> {
     pub mapping: &'a Arc<TableMapping>,
     fetch_row_count: usize,
     /// Whether the connection has yet to deliver rows of the last `FETCH`.
-    is_fetching: bool,
+    pub is_fetching: bool,
+    next_blocking_check_at: Instant,
 }
 
 impl<'a> TableReader<'a> {
     pub fn new(mapping: &'a Arc<TableMapping>) -> Self {
-        Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false }
+        Self {
+            mapping,
+            fetch_row_count: FETCH_ROW_COUNT_INITIAL,
+            is_fetching: false,
+            next_blocking_check_at: Instant::now(),
+        }
     }
 
     /// The generated columns are read after the copied ones, to be compared with the computed values.
@@ -67,25 +87,58 @@ impl<'a> TableReader<'a> {
         self.fetch_row_count = self.fetch_row_count.min(row_count_max);
     }
 
-    /// Returns whether another session is known to wait for a lock on the table. Writes queue behind it.
-    pub async fn is_blocking_others(&self, connection: &mut Connection, url: &PostgresUrl) -> Result<bool> {
+    /// Calls `poll_capacity` until it returns a value. Every wait of a copy for the log is this one, which fails as soon
+    /// as the copy's locks delay another session.
+    pub async fn wait_for_capacity<T, F: Future<Output = Result<Option<T>>>>(
+        &mut self,
+        connection: &mut Connection,
+        url: &PostgresUrl,
+        poll_capacity: impl Fn() -> F,
+    ) -> Result<T> {
+        loop {
+            if Instant::now() >= self.next_blocking_check_at {
+                if self.is_blocking_others(connection, url).await? {
+                    return Err(SourceError::LockRequested);
+                }
+                self.next_blocking_check_at = Instant::now() + BLOCKING_CHECK_INTERVAL;
+            }
+            if let Some(value) = poll_capacity().await? {
+                return Ok(value);
+            }
+            sleep(CAPACITY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether another session waits for a lock on the table, or may. Writes queue behind it.
+    async fn is_blocking_others(&self, connection: &mut Connection, url: &PostgresUrl) -> Result<bool> {
         let sql = format!(
             "SELECT to_json(EXISTS (
                 SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND {} = ANY(pg_blocking_pids(pid))))",
             connection.get_backend_pid()
         );
-        // `connection` accepts no statement during a `FETCH`.
-        if self.is_fetching {
-            Ok(run_probe(url, &sql).await.unwrap_or(false))
-        } else {
-            connection.query_json(&sql).await
+        if !self.is_fetching {
+            return connection.query_json(&sql).await;
         }
+        // `connection` accepts no statement during a `FETCH`.
+        let repeat_probe = async {
+            loop {
+                match run_probe(url, &sql).await {
+                    Ok(is_blocking) => return is_blocking,
+                    Err(error) => tracing::debug!("cannot test whether a copy blocks another session: {error}"),
+                }
+                sleep(BLOCKING_CHECK_INTERVAL).await;
+            }
+        };
+        Ok(connection.renew_lease_during(timeout(BLOCKING_CHECK_TIMEOUT, repeat_probe)).await?.unwrap_or(true))
     }
 
-    /// Receives the rest of the last `FETCH`, so that `connection` accepts statements again.
+    /// Receives the rest of the last `FETCH`, which may have been cancelled, so that `connection` accepts statements again.
     pub async fn discard_pending_rows(&mut self, connection: &mut Connection) -> Result<()> {
         while self.is_fetching {
-            self.is_fetching = connection.receive_rows(FETCH_BYTES_TARGET).await?.is_partial;
+            self.is_fetching = match connection.receive_rows(FETCH_BYTES_TARGET).await {
+                Err(error) if error.get_sql_state() == Some(QUERY_CANCELED) => false,
+                result => result?.is_partial,
+            };
         }
         Ok(())
     }
@@ -106,7 +159,7 @@ impl<'a> TableReader<'a> {
             }
         };
         let (mapping, byte_count) = (self.mapping.clone(), result.byte_count);
-        let rows = run_blocking(move || encode_rows(&mapping, &result)).await?;
+        let rows = connection.renew_lease_during(run_blocking(move || encode_rows(&mapping, &result))).await??;
         if rows.is_empty() {
             return connection.execute("CLOSE snapshot").await.map(|_| None);
         }
@@ -114,6 +167,13 @@ impl<'a> TableReader<'a> {
         self.fetch_row_count = (FETCH_BYTES_TARGET / mean_row_bytes).clamp(1, 4 * self.fetch_row_count);
         Ok(Some(rows))
     }
+}
+
+pub(super) async fn open_copy_connection(config: &SessionConfig, target: &Target) -> Result<Connection> {
+    let mut connection = Connection::open_for_queries(&config.url, "livejoin-copy").await?;
+    target.check_equal(&Target::read(&mut connection).await?)?;
+    lock_slot_shared(&mut connection, &config.slot_name).await?;
+    Ok(connection)
 }
 
 fn encode_rows(mapping: &TableMapping, result: &QueryResult) -> Result<Vec<CopiedRow>> {

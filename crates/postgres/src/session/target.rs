@@ -108,7 +108,7 @@ fn build_target_sql() -> String {
 
 /// Returns the JSON value that `sql` selects on a new connection.
 pub(crate) async fn run_probe<T: DeserializeOwned>(url: &PostgresUrl, sql: &str) -> Result<T> {
-    let probe = async { Connection::open_for_queries(url, "livejoin-probe").await?.query_json_on_role_path(sql).await };
+    let probe = async { Connection::open_for_probe(url).await?.query_json_on_role_path(sql).await };
     let create_error =
         |_| SourceError::Setup(format!("a new connection to PostgreSQL timed out after {PROBE_TIMEOUT:?}"));
     tokio::time::timeout(PROBE_TIMEOUT, probe).await.map_err(create_error)?
