@@ -22,6 +22,7 @@ use crate::bases::{Bases, StorageConfig};
 use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
+use crate::liveness::Liveness;
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
@@ -125,6 +126,7 @@ impl Engine {
 
     fn handle_request(&mut self, environment: &mut dyn Environment, link: LinkId, request: ViewRequest) {
         let gateway = self.gateways.get_or_insert_link(link);
+        gateway.liveness = Liveness::Active;
         match request {
             ViewRequest::Hello => {}
             ViewRequest::Probe(probe) => self.reader.probes.add_probe(&mut gateway.probes, probe),
@@ -532,6 +534,11 @@ impl Node for Engine {
         let now = environment.get_time();
         if self.failure.is_some() {
             return now + GAUGE_INTERVAL;
+        }
+        for link in self.gateways.check_liveness(environment) {
+            tracing::warn!(?link, "closing the link of a gateway that does not answer");
+            environment.close_link(link);
+            self.handle_link_closed(environment, link);
         }
         self.review_capacity(now);
         let release_deadline = self.release_views(now);

@@ -24,6 +24,7 @@ use crate::detached_results::DetachedResults;
 use crate::fetches::FetchId;
 use crate::frontier::PublishedFrontier;
 use crate::frontier_demand::FrontierDemand;
+use crate::liveness::Liveness;
 use crate::send_window::SendWindow;
 use crate::withheld::WithheldEvents;
 
@@ -98,6 +99,7 @@ pub(crate) struct GatewayLink {
     /// The unsent part of a result that is withheld only because it exceeds `window`. Other results wait for it.
     oversized_result_bytes: usize,
     pub window: SendWindow,
+    pub liveness: Liveness,
     withheld: WithheldEvents,
     detached: DetachedResults,
     /// The bytes that `detached` has sent minus those of `withheld`, while both had some.
@@ -117,6 +119,7 @@ impl GatewayLink {
             views: FxHashMap::default(),
             events: Vec::new(),
             event_bytes: 0,
+            liveness: Liveness::default(),
             windowed_bytes: 0,
             oversized_result_bytes: 0,
             window: SendWindow::new(slice_bytes_max.div_ceil(CHUNK_TO_WINDOW_RATIO)),
@@ -474,6 +477,20 @@ impl Gateways {
 
     pub fn invalidate_availability_reports(&mut self) {
         self.links.values_mut().for_each(|link| (link.has_availability_report, link.is_batch_urgent) = (false, true));
+    }
+
+    /// Pings the silent gateways, and returns the links of those that have not answered.
+    pub fn check_liveness(&mut self, environment: &mut dyn Environment) -> Vec<LinkId> {
+        let (now, mut expired_ids) = (environment.get_time(), Vec::new());
+        for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.has_context) {
+            if link.liveness.advance_state(now) {
+                link.window.record_keepalive(now);
+                environment.send_message(id, ViewResponse::Ping.into());
+            } else if let Liveness::Expired = link.liveness {
+                expired_ids.push(id);
+            }
+        }
+        expired_ids
     }
 
     /// Sends the batches that are due. Returns their number, and when to call again.

@@ -17,6 +17,7 @@ mod frontier;
 mod frontier_demand;
 mod gateways;
 mod input_manager;
+mod liveness;
 mod memory;
 mod metrics;
 mod ownership;

@@ -35,8 +35,8 @@ const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Ping {
     sent_at: Instant,
-    /// The bytes between the previous ping and this one. Zero for a probe.
-    covered_bytes: usize,
+    /// The bytes between the previous ping and this one. Zero for a probe, and `None` for a keepalive, which measures nothing.
+    covered_bytes: Option<usize>,
     /// The bytes that the link delivers between `sent_at` and the pong.
     unacknowledged_bytes: usize,
 }
@@ -93,9 +93,11 @@ impl SendWindow {
     /// Returns whether the caller must send a `Ping` before the next `byte_count` bytes.
     #[must_use]
     pub fn start_probe(&mut self, byte_count: usize, now: Instant) -> bool {
-        let is_probe_due = self.measured_at.is_none() && self.pings.is_empty() && self.is_ping_due(byte_count);
+        let is_probe_due = self.measured_at.is_none()
+            && self.pings.iter().all(|ping| ping.covered_bytes.is_none())
+            && self.is_ping_due(byte_count);
         if is_probe_due {
-            self.pings.push_back(Ping { sent_at: now, covered_bytes: 0, unacknowledged_bytes: 0 });
+            self.pings.push_back(Ping { sent_at: now, covered_bytes: Some(0), unacknowledged_bytes: 0 });
         }
         is_probe_due
     }
@@ -107,17 +109,22 @@ impl SendWindow {
         self.unacknowledged_bytes += byte_count;
         self.uncovered_bytes += byte_count;
         if is_ping_due {
-            let covered_bytes = std::mem::take(&mut self.uncovered_bytes);
+            let covered_bytes = Some(std::mem::take(&mut self.uncovered_bytes));
             self.pings.push_back(Ping { sent_at: now, covered_bytes, unacknowledged_bytes: self.unacknowledged_bytes });
         }
         is_ping_due
     }
 
+    /// Records a `Ping` that only asks for a sign of life.
+    pub fn record_keepalive(&mut self, now: Instant) {
+        self.pings.push_back(Ping { sent_at: now, covered_bytes: None, unacknowledged_bytes: 0 });
+    }
+
     pub fn handle_pong(&mut self, now: Instant) {
-        let Some(ping) = self.pings.pop_front() else { return };
-        self.unacknowledged_bytes -= ping.covered_bytes;
+        let Some(ping @ Ping { covered_bytes: Some(covered_bytes), .. }) = self.pings.pop_front() else { return };
+        self.unacknowledged_bytes -= covered_bytes;
         let round_trip = now - ping.sent_at;
-        if ping.covered_bytes == 0 {
+        if covered_bytes == 0 {
             (self.probe_round_trip, self.is_in_slow_start) = (round_trip.min(PROBE_ROUND_TRIP_MAX), true);
             return;
         }

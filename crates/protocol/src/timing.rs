@@ -30,6 +30,8 @@ pub const CONSENSUS_TICK_INTERVAL: Duration = Duration::from_millis(50);
 pub const FIRST_MESSAGE_TIMEOUT: Duration = ROUND_TRIP_TIME_MAX.saturating_mul(5);
 /// A gateway closes an established link to an engine after this silence.
 pub const VIEW_LINK_EXPIRY_TIMEOUT: Duration = ROUND_TRIP_TIME_MAX.saturating_mul(4);
+/// A node closes any link whose peer has accepted no byte for this long, and an engine that of a gateway which has sent none.
+pub const SILENT_PEER_TIMEOUT: Duration = ROUND_TRIP_TIME_MAX.saturating_mul(20);
 
 // The log and its writer.
 
@@ -113,6 +115,8 @@ const _: () = {
     // A gateway promotes standbys before it suspends a subscription, and before it closes the link.
     assert_sum_below(&[FRONTIER_LAG_MAX, VIEW_HEARTBEAT_INTERVAL], LAG_THRESHOLD);
     assert_sum_below(&[FRONTIER_LAG_MAX], VIEW_LINK_EXPIRY_TIMEOUT);
+    // An engine sends its ping after half of the timeout. A running gateway has closed a broken link by then.
+    assert_sum_below(&[VIEW_LINK_EXPIRY_TIMEOUT; 2], SILENT_PEER_TIMEOUT);
     // A reader that leaves a slow log server, even during a transfer, still delivers in time.
     assert_sum_below(&[TRANSFER_LAG_TIMEOUT, FEED_LAG_TIMEOUT, VIEW_HEARTBEAT_INTERVAL], DELIVERY_LIMIT);
     // The loss of the log's leader, or of the writer, is detected in time for a delivery.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use livejoin_protocol::timing::FIRST_MESSAGE_TIMEOUT;
+use livejoin_protocol::timing::{FIRST_MESSAGE_TIMEOUT, SILENT_PEER_TIMEOUT, scale_duration};
 use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, ProtocolVersion};
 use prometheus_client::metrics::counter::Counter;
 use socket2::{SockRef, TcpKeepalive};
@@ -31,8 +31,8 @@ const MAGIC: &[u8; 8] = b"livejoin";
 /// The first protocol version whose hello has a range.
 const RANGE_HELLO_VERSION: ProtocolVersion = 12;
 const HANDSHAKE_TIMEOUT: Duration = FIRST_MESSAGE_TIMEOUT.saturating_mul(2);
-/// Frees the links of a peer whose machine vanished. Nodes detect silence much sooner, by their own heartbeats.
-const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+/// Lets `SILENT_PEER_TIMEOUT` apply to an idle link. Nodes detect silence much sooner, by their own heartbeats.
+const KEEPALIVE_TIME: Duration = scale_duration(SILENT_PEER_TIMEOUT, 1, 4);
 
 /// What a connection carries after the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,6 +224,9 @@ impl Authenticator {
         stream.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME);
         SockRef::from(&*stream).set_tcp_keepalive(&keepalive)?;
+        // With unacknowledged data, Linux sends no keepalive, and retransmits for 15 minutes. It probes a closed window forever.
+        #[cfg(target_os = "linux")]
+        SockRef::from(&*stream).set_tcp_user_timeout(Some(SILENT_PEER_TIMEOUT))?;
         let requests_encryption = match self.encryption {
             LinkEncryption::Remote => stream.peer_addr()?.ip() != stream.local_addr()?.ip(),
             LinkEncryption::Always => true,
@@ -298,6 +301,19 @@ mod tests {
     async fn connect_streams() -> (TcpStream, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         (TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(), listener.accept().await.unwrap().0)
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn time_out_unacknowledged_data_on_both_ends() {
+        let ((mut client, mut server), authenticator) =
+            (connect_streams().await, build_authenticator(LinkEncryption::Never));
+        let [client_hellos, server_hellos] =
+            [&mut client, &mut server].map(|stream| authenticator.exchange_hellos(stream, Purpose::Link));
+        tokio::try_join!(client_hellos, server_hellos).unwrap();
+        for stream in [client, server] {
+            assert_eq!(SockRef::from(&stream).tcp_user_timeout().unwrap(), Some(SILENT_PEER_TIMEOUT));
+        }
     }
 
     /// Sends `PLAINTEXT` through a proxy, and returns whether the proxy could read it.

@@ -1,6 +1,7 @@
 //! Which engine serves a partition, and when engines load the partitions that they gain.
 
 mod refusals;
+mod silent_gateways;
 mod standbys;
 
 use std::time::Duration;
