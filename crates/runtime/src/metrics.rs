@@ -81,6 +81,8 @@ impl Collector for ProcessCollector {
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         let cpu_seconds = ConstCounter::new(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
         encode_metric(&mut encoder, "process_cpu_seconds", "User and system CPU time.", cpu_seconds)?;
+        let allocated_bytes = ConstGauge::new(livejoin_allocator::get_allocated_bytes() as i64);
+        encode_metric(&mut encoder, "process_allocated_bytes", "Live heap allocations.", allocated_bytes)?;
         let Some(resident_bytes) = read_resident_bytes() else { return Ok(()) };
         encode_metric(
             &mut encoder,
