@@ -46,6 +46,7 @@ pub struct MemoryPool {
     capacity_bytes: usize,
     get_allocated_bytes: fn() -> usize,
     reserved_bytes: Arc<AtomicUsize>,
+    untouched_bytes: Arc<AtomicUsize>,
 }
 
 /// Counts only reservations, toward a budget of 64 GiB.
@@ -70,7 +71,7 @@ impl MemoryPool {
         let [bytes_min, bytes_max] =
             [CAPACITY_PERCENT_MIN, CAPACITY_PERCENT_MAX].map(|percent| budget_bytes / 100 * percent);
         let capacity_bytes = budget_bytes.saturating_sub(overhead_bytes).clamp(bytes_min, bytes_max);
-        Self { capacity_bytes, get_allocated_bytes, reserved_bytes: Arc::default() }
+        Self { capacity_bytes, get_allocated_bytes, reserved_bytes: Arc::default(), untouched_bytes: Arc::default() }
     }
 
     pub fn get_capacity_bytes(&self) -> usize {
@@ -79,7 +80,14 @@ impl MemoryPool {
 
     /// Returns the allocated and the reserved bytes.
     pub fn get_used_bytes(&self) -> usize {
-        (self.get_allocated_bytes)() + self.reserved_bytes.load(Ordering::Relaxed)
+        let touched_bytes = (self.get_allocated_bytes)().saturating_sub(self.untouched_bytes.load(Ordering::Relaxed));
+        touched_bytes + self.reserved_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Sets the allocated bytes that have never been written, and so take no memory. Otherwise a large table would fill the
+    /// pool at once when it doubles its capacity.
+    pub fn set_untouched_bytes(&self, byte_count: usize) {
+        self.untouched_bytes.store(byte_count, Ordering::Relaxed);
     }
 
     fn get_limit_bytes(&self, priority: Priority) -> usize {

@@ -64,6 +64,8 @@ impl BufferCounter {
 pub(crate) struct Account {
     pub subject: Arc<str>,
     pub connection_count: AtomicUsize,
+    /// The sum of its `RequestCharge`s.
+    pub request_bytes: AtomicUsize,
     buffers: BufferCounter,
     /// Of all accounts.
     all_buffers: Arc<BufferCounter>,
@@ -71,7 +73,8 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn new(subject: Arc<str>, all_buffers: Arc<BufferCounter>) -> Self {
-        Self { subject, connection_count: AtomicUsize::default(), buffers: BufferCounter::default(), all_buffers }
+        let (connection_count, request_bytes, buffers) = Default::default();
+        Self { subject, connection_count, request_bytes, buffers, all_buffers }
     }
 
     pub fn get_held_bytes(&self) -> usize {

@@ -91,13 +91,9 @@ impl Default for GatewayConfig {
 }
 
 impl GatewayConfig {
-    /// Lowers the limits on buffers to their shares of `pool`.
+    /// Lowers the limit on unsent results to its share of `pool`.
     pub(crate) fn fit_buffers(self, pool: &MemoryPool) -> Self {
-        Self {
-            max_unsent_bytes: self.max_unsent_bytes.min(pool.get_capacity_bytes() / 2),
-            max_buffer_bytes: pool.limit_buffer_bytes(self.max_buffer_bytes),
-            ..self
-        }
+        Self { max_unsent_bytes: self.max_unsent_bytes.min(pool.get_capacity_bytes() / 2), ..self }
     }
 
     pub(crate) fn get_update_interval(&self) -> Duration {

@@ -69,7 +69,6 @@ pub struct Gateway<Transport> {
     tick_count: usize,
     next_tick_at: Instant,
     isolation: Isolation,
-    memory_pool: MemoryPool,
     staleness_report: StalenessReport,
     drain: Option<Drain>,
 }
@@ -119,7 +118,6 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tick_count: 0,
             next_tick_at: now,
             isolation: Isolation::default(),
-            memory_pool: MemoryPool::default(),
             staleness_report: StalenessReport::default(),
             drain: None,
         }
@@ -149,7 +147,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     }
 
     pub fn set_memory_pool(&mut self, memory_pool: MemoryPool) {
-        self.memory_pool = memory_pool;
+        self.services.engines.subjects.memory_pool = memory_pool;
+    }
+
+    fn is_memory_exhausted(&self) -> bool {
+        !self.services.engines.subjects.memory_pool.has_room(Priority::FirstResult)
     }
 
     /// `members` includes this gateway, whose name is `own_name`.
@@ -199,7 +201,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             ISOLATION_MESSAGE.to_owned()
         } else if !self.is_ready() {
             "the gateway is starting".to_owned()
-        } else if !self.memory_pool.has_room(Priority::FirstResult) {
+        } else if self.is_memory_exhausted() {
             "the gateway is at its memory budget".to_owned()
         } else if self.services.engines.subjects.get_connection_count() >= limit {
             format!("the gateway is at its limit of {limit} connections")
@@ -655,7 +657,8 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.services.engines.get_status();
         status["connection_count"] = json!(self.connections.len());
-        status["is_memory_exhausted"] = json!(!self.memory_pool.has_room(Priority::FirstResult));
+        status["is_memory_exhausted"] = json!(self.is_memory_exhausted());
+        status["request_bytes"] = json!(self.services.engines.subjects.count_request_bytes());
         status["is_isolated"] = json!(self.isolation.is_isolated());
         status["is_log_followed"] = json!(self.is_log_followed());
         status["staleness"] = self.staleness_report.get_status(&self.services);

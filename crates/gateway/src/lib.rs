@@ -19,6 +19,7 @@ mod log_succession;
 mod merge;
 mod metrics;
 mod output;
+mod request_memory;
 mod server;
 mod staleness_report;
 mod subjects;

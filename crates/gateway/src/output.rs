@@ -49,6 +49,8 @@ pub struct MessageBuffer {
     json_writer: JsonWriter,
     /// The buffer of each recent large change, and its JSON.
     json_cache: Vec<(Bytes, Bytes)>,
+    /// The JSON that this write has added to `json_cache`.
+    added_json_bytes: usize,
 }
 
 /// One JSON object in UTF-8, or one binary message.
@@ -168,12 +170,18 @@ impl MessageBuffer {
         self.bytes.len() + self.shared_parts.iter().map(|(_, part)| part.len()).sum::<usize>()
     }
 
+    /// Returns the bytes that this write has allocated.
+    pub(crate) fn get_encoded_bytes(&self) -> usize {
+        self.bytes.len() + self.added_json_bytes
+    }
+
     pub(crate) fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(RETAINED_BUFFER_BYTES);
         self.end_offsets.clear();
         self.shared_parts.clear();
         self.account = None;
+        self.added_json_bytes = 0;
         if self.json_cache.iter().map(|(_, json)| json.len()).sum::<usize>() > JSON_CACHE_BYTES_MAX {
             self.clear_json_cache();
         }
@@ -300,6 +308,7 @@ impl MessageBuffer {
         let mut json = Vec::new();
         JsonWriter::default().append_members(&mut json, body, &query.column_names, query.is_ordered)?;
         let json = Bytes::from(json.into_boxed_slice());
+        self.added_json_bytes += json.len();
         self.json_cache.push((buffer, json.clone()));
         Ok(json)
     }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::client::error_code;
 use livejoin_sql::JsonObject;
@@ -16,6 +17,7 @@ use slotmap::SecondaryMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::account::{Account, BufferCounter, Charge};
+use crate::request_memory::RequestCharge;
 use crate::{ClientError, ConnectionId, GatewayConfig};
 
 /// Smaller buffers are counted only if they are fetch answers, so that ordinary deliveries cost nothing.
@@ -24,15 +26,25 @@ pub(crate) const CHARGED_BYTES_MIN: usize = 16 << 10;
 /// A subject may hold this much even if no bytes remain free, so that its small results still load.
 const HELD_BYTES_LIMIT_MIN: usize = 64 << 10;
 
+/// Above `Priority::Cache`, a subject's results take at most one part in this many of the pool's free bytes.
+const SMALL_RESULT_DIVISOR: usize = 16;
+
 /// A subject's new connections and one-shot queries per second, as a multiple of `GatewayConfig::max_request_rate`.
 const ADMISSION_RATE_FACTOR: u32 = 5;
 
 /// The admissions of this period are granted at once. Those of a second one are delayed, and further ones refused.
 const ADMISSION_BURST_PERIOD: Duration = Duration::from_secs(5);
 
+/// Each view and fetch has a copy of its tenant's name, so a longer value is replaced by its hash.
+const CLAIM_BYTES_MAX: usize = 256;
+
 /// Returns `name=value`, with the value as JSON.
 pub(crate) fn format_claim(claims: &JsonObject, name: &str) -> Option<Arc<str>> {
-    Some(format!("{name}={}", claims.get(name)?.get()).into())
+    let text = match claims.get(name)?.get() {
+        value if value.len() > CLAIM_BYTES_MAX => format!("{name}=#{:032x}", xxh3_128(value.as_bytes())),
+        value => format!("{name}={value}"),
+    };
+    Some(text.into())
 }
 
 /// A token without `sub` is its own subject.
@@ -49,6 +61,7 @@ pub(crate) struct Subjects {
     /// The authenticated connections.
     connections: SecondaryMap<ConnectionId, Arc<Account>>,
     all_buffers: Arc<BufferCounter>,
+    pub memory_pool: MemoryPool,
 }
 
 impl Subjects {
@@ -121,6 +134,20 @@ impl Subjects {
         self.all_buffers.get_byte_count()
     }
 
+    pub fn count_request_bytes(&self) -> usize {
+        self.accounts.values().map(|account| account.request_bytes.load(Relaxed)).sum()
+    }
+
+    /// As `RequestCharge::try_new`, for the subject of the authenticated `connection`.
+    pub fn charge_request(
+        &self,
+        connection: ConnectionId,
+        byte_count: usize,
+        replaced: Option<&RequestCharge>,
+    ) -> Result<RequestCharge, ClientError> {
+        RequestCharge::try_new(&self.connections[connection], &self.memory_pool, byte_count, replaced)
+    }
+
     /// Returns `bytes`, which count toward the subject of `connection` if they are large.
     pub fn charge_bytes(&self, connection: ConnectionId, bytes: Bytes) -> Bytes {
         match (bytes.len() >= CHARGED_BYTES_MIN).then(|| self.get_account(connection)).flatten() {
@@ -140,15 +167,53 @@ impl Subjects {
         Some(account.create_charge(body.share_buffer()))
     }
 
+    /// As for requests, the range above `Priority::Cache` is left to subjects that hold little.
+    fn get_result_bytes_max(&self) -> usize {
+        let small_limit = self.memory_pool.get_free_bytes(Priority::Update) / SMALL_RESULT_DIVISOR;
+        self.memory_pool.get_free_bytes(Priority::Cache).max(small_limit)
+    }
+
     /// Fails if the subject of `connection` holds more bytes than remain free.
     pub fn check_held_bytes(&self, connection: ConnectionId, config: &GatewayConfig) -> Result<(), ClientError> {
         let held_bytes = self.get_account(connection).map_or(0, |account| account.get_held_bytes());
-        let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes()).max(HELD_BYTES_LIMIT_MIN);
+        let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes());
+        let limit = limit.min(self.get_result_bytes_max()).max(HELD_BYTES_LIMIT_MIN);
         if held_bytes > limit {
             let message = format!("the token's subject has {held_bytes} bytes of unsent results; its limit is {limit}");
             return Err(ClientError::new(error_code::RATE_LIMITED, message));
         }
         Ok(())
+    }
+
+    /// Fails if one write has allocated `encoded_bytes`, and fewer remain free. JSON can be many times the size of the
+    /// results that `check_held_bytes` has admitted.
+    pub fn check_encoded_bytes(&self, encoded_bytes: usize) -> Result<(), ClientError> {
+        if encoded_bytes <= HELD_BYTES_LIMIT_MIN {
+            return Ok(());
+        }
+        let limit = self.get_result_bytes_max();
+        if encoded_bytes > limit {
+            let message = format!("a message has {encoded_bytes} bytes of results; the free memory allows {limit}");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        Ok(())
+    }
+
+    /// Fails if the pool needs the unsent bytes of a `connection` whose client does not read.
+    pub fn check_blocked_connection(
+        &self,
+        connection: ConnectionId,
+        config: &GatewayConfig,
+    ) -> Result<(), ClientError> {
+        if self.memory_pool.has_room(Priority::Cache) {
+            Ok(())
+        } else if self.memory_pool.has_room(Priority::Update) {
+            self.check_held_bytes(connection, config)
+        } else {
+            // Small writes are not charged.
+            let message = "the gateway is at its memory budget, and the client does not read its results";
+            Err(ClientError::new(error_code::UNAVAILABLE, message))
+        }
     }
 }
 

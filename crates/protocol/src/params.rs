@@ -12,6 +12,10 @@ use serde_json::value::{RawValue, to_raw_value};
 pub struct Params(Box<RawValue>);
 
 impl Params {
+    pub fn get_size_bytes(&self) -> usize {
+        self.0.get().len()
+    }
+
     /// Returns the unparsed values by name, or `None` if the text is neither an object nor null.
     pub fn split_members(&self) -> Option<BTreeMap<String, Box<RawValue>>> {
         serde_json::from_str::<Option<_>>(self.0.get()).ok().map(Option::unwrap_or_default)

@@ -18,7 +18,7 @@ mod transport;
 
 pub use certificate_verifier::{CertificateVerifier, build_client_tls_config, build_system_tls_config};
 pub use http::{HttpServer, ServerTls, build_error_response};
-pub use memory::MemoryOptions;
+pub use memory::{MemoryOptions, release_freed_memory};
 pub use monitor::Monitor;
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};
 pub use peers::Peers;

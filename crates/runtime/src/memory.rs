@@ -1,10 +1,20 @@
 //! A node's memory budget.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use bytesize::ByteSize;
 use livejoin_cluster::MemoryPool;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Exceeds the time for which the allocator keeps a freed page for reuse.
+const RELEASE_DELAY: Duration = Duration::from_millis(1500);
+
+/// A smaller fall of the live bytes is not worth a visit of every page.
+const RELEASED_BYTES_MIN: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct MemoryOptions {
@@ -23,6 +33,22 @@ impl MemoryOptions {
     pub fn read_budget_bytes(self) -> anyhow::Result<usize> {
         let bytes = self.memory_bytes_max.map_or_else(read_memory_limit, |size| Ok(size.as_u64()))?;
         Ok(usize::try_from(limit_budget(bytes, getrlimit(Resource::Data).current))?)
+    }
+}
+
+/// Returns the calling thread's freed memory to the kernel after each peak. The allocator does that only while it is in use.
+pub async fn release_freed_memory() {
+    let mut peak_bytes = 0;
+    loop {
+        tokio::time::sleep(RELEASE_CHECK_INTERVAL).await;
+        let allocated_bytes = livejoin_allocator::get_allocated_bytes();
+        peak_bytes = peak_bytes.max(allocated_bytes);
+        if peak_bytes - allocated_bytes >= RELEASED_BYTES_MIN {
+            peak_bytes = allocated_bytes;
+            livejoin_allocator::release_empty_pages();
+            tokio::time::sleep(RELEASE_DELAY).await;
+            livejoin_allocator::release_empty_pages();
+        }
     }
 }
 

@@ -262,6 +262,7 @@ impl Connection {
             let subscription = &self.pending_groups[group_index].subscriptions[0];
             subscription.find_error(&services.engines, version).map_or(Ok(()), Err)?;
             let body = subscription.encode_rows(services, version)?;
+            services.engines.subjects.check_encoded_bytes(body.len())?;
             if !self.is_streaming {
                 return Err(Termination::Answered(services.engines.subjects.charge_bytes(self.id, body.into())));
             }
@@ -286,14 +287,14 @@ impl Connection {
         self.version = Some(version);
         self.previous_version = None;
         self.report_version_age(services, version);
-        Ok(append_results(
+        append_results(
             services,
             self.id,
             &mut self.format,
             ResultsMessage::Subscribed,
             &mut self.active_subscriptions[first_index..],
             version,
-        )?)
+        )
     }
 
     /// Sends an update if there is a reason for one and the frontiers allow it, and otherwise waits for them.
@@ -362,7 +363,7 @@ impl Connection {
         self.report_version_age(services, version);
         self.schedule_empty_update(services.now);
         let Self { id, format, active_subscriptions, .. } = self;
-        Ok(append_results(services, *id, format, ResultsMessage::Update, active_subscriptions, version)?)
+        append_results(services, *id, format, ResultsMessage::Update, active_subscriptions, version)
     }
 }
 
@@ -435,10 +436,11 @@ fn append_results(
     message: ResultsMessage,
     subscriptions: &mut [Subscription],
     version: Version,
-) -> Result<(), DecodeError> {
+) -> Result<(), Termination> {
     services.output.start_results(format, message, version);
     for subscription in subscriptions {
         subscription.append_result(services, connection, format, message, version)?;
+        services.engines.subjects.check_encoded_bytes(services.output.get_encoded_bytes())?;
         subscription.consume_changes(&mut services.engines, version);
     }
     services.output.finish_results(format);

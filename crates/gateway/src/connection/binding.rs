@@ -14,6 +14,13 @@ use livejoin_protocol::view::Handle;
 use super::subscription::{Subscriber, Subscription};
 use super::{Connection, ConnectionKind, PendingGroup, Services};
 use crate::ClientError;
+use crate::request_memory::{CURSOR_BYTES, RequestCharge, count_request_bytes};
+
+/// An entry of a `subscribe` that is not a subscription yet.
+pub(super) struct UnboundRequest {
+    pub request: SubscriptionRequest,
+    charge: RequestCharge,
+}
 
 impl Connection {
     pub(super) fn add_subscriptions(
@@ -22,7 +29,7 @@ impl Connection {
         requests: Vec<SubscriptionRequest>,
     ) -> Result<(), ClientError> {
         let mut ids: Vec<u64> = self.iter_subscriptions().map(|subscription| subscription.id).collect();
-        ids.extend(self.pending_groups.iter().flat_map(|group| &group.unbound_requests).map(|request| request.id));
+        ids.extend(self.pending_groups.iter().flat_map(|group| &group.unbound_requests).map(|entry| entry.request.id));
         let limit = services.config.max_subscriptions;
         let free_count = limit.saturating_sub(ids.len());
         ids.extend(requests.iter().map(|request| request.id));
@@ -43,12 +50,14 @@ impl Connection {
                 let message = format!("a connection can have at most {limit} subscriptions");
                 services.append_error(Some(request.id), ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message));
             } else if group.is_awaiting_admission {
-                group.unbound_requests.push(request);
+                group.defer_request(services, &subscriber, request, None);
             } else {
-                group.bind_request(services, &subscriber, request);
+                group.bind_request(services, &subscriber, request, None);
             }
         }
         if !group.is_empty() {
+            // Refused entries are not charged.
+            group.subscriptions.shrink_to_fit();
             self.pending_groups.push(group);
             self.suspend_waiting_subscriptions(services);
         }
@@ -93,8 +102,8 @@ impl Connection {
             if std::mem::take(&mut group.is_awaiting_admission) || group.find_unreached_version(services).is_none() {
                 let subscriber = self.create_subscriber(services);
                 let group = &mut self.pending_groups[group_index];
-                for request in std::mem::take(&mut group.unbound_requests) {
-                    group.bind_request(services, &subscriber, request);
+                for UnboundRequest { request, charge } in std::mem::take(&mut group.unbound_requests) {
+                    group.bind_request(services, &subscriber, request, Some(&charge));
                 }
                 has_bound_requests = true;
             }
@@ -110,10 +119,33 @@ impl Connection {
 }
 
 impl PendingGroup {
-    fn bind_request(&mut self, services: &mut Services, subscriber: &Subscriber, request: SubscriptionRequest) {
-        match Subscription::open(services, subscriber, &request) {
+    /// `replaced` is the previous charge of `request`.
+    fn bind_request(
+        &mut self,
+        services: &mut Services,
+        subscriber: &Subscriber,
+        request: SubscriptionRequest,
+        replaced: Option<&RequestCharge>,
+    ) {
+        match Subscription::open(services, subscriber, &request, replaced) {
             Ok(subscription) => self.add_subscription(services, subscription),
-            Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),
+            Err(error) if error.code != error_code::UNAVAILABLE && self.find_unreached_version(services).is_some() => {
+                self.defer_request(services, subscriber, request, replaced);
+            }
+            Err(error) => services.append_error(Some(request.id), error),
+        }
+    }
+
+    fn defer_request(
+        &mut self,
+        services: &mut Services,
+        subscriber: &Subscriber,
+        request: SubscriptionRequest,
+        replaced: Option<&RequestCharge>,
+    ) {
+        let byte_count = CURSOR_BYTES + count_request_bytes(&request);
+        match services.engines.subjects.charge_request(subscriber.connection, byte_count, replaced) {
+            Ok(charge) => self.unbound_requests.push(UnboundRequest { request, charge }),
             Err(error) => services.append_error(Some(request.id), error),
         }
     }
@@ -129,7 +161,8 @@ impl PendingGroup {
                 return true;
             }
             subscription.close_cursors(&mut services.engines);
-            self.unbound_requests.push(subscription.create_request());
+            let (request, charge) = (subscription.create_request(), subscription.charge.clone());
+            self.unbound_requests.push(UnboundRequest { request, charge });
             false
         });
     }
@@ -144,7 +177,7 @@ impl PendingGroup {
             return None;
         }
         let bound_tokens = self.subscriptions.iter().map(|subscription| subscription.resume_token.as_deref());
-        let tokens = bound_tokens.chain(self.unbound_requests.iter().map(|request| request.resume.as_ref()));
+        let tokens = bound_tokens.chain(self.unbound_requests.iter().map(|entry| entry.request.resume.as_ref()));
         let version = tokens.filter_map(|token| find_unreached_version(services, token)).max()?;
         self.unbind_subscriptions(services, |services, subscription| {
             find_unreached_version(services, subscription.resume_token.as_deref()).is_some()

@@ -39,9 +39,9 @@ impl Connection {
             subscription.consume_changes(&mut services.engines, version);
             return Ok(());
         }
-        let request = subscription.create_request();
+        let (request, charge) = (subscription.create_request(), Some(&self.active_subscriptions[0].charge));
         // The old cursors keep the views open meanwhile.
-        let successor = Subscription::open(services, &self.create_subscriber(services), &request)?;
+        let successor = Subscription::open(services, &self.create_subscriber(services), &request, charge)?;
         self.active_subscriptions.remove(0).close_cursors(&mut services.engines);
         self.pending_groups.push(PendingGroup::new(vec![successor], None, services.now));
         self.lag.replaced_version = unchanged_version;

@@ -23,10 +23,11 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::{PartitionId, prefetch_value};
 use livejoin_progress::{PositionGap, TimelineHistory, Version};
-use livejoin_protocol::client::{QueryRequest, StaleCause, SubscriptionRequest, error_code};
+use livejoin_protocol::client::{QueryRequest, StaleCause, error_code};
 use slotmap::Key;
 use smallvec::SmallVec;
 
+use self::binding::UnboundRequest;
 use self::catch_up::CatchUp;
 use self::failure_retry::FailureRetry;
 pub(crate) use self::heartbeat::ANNOUNCED_BYTES_MIN;
@@ -44,6 +45,7 @@ use crate::engines::{Engines, Wait};
 use crate::freshness::Freshness;
 use crate::merge::MergeCache;
 use crate::output::MessageFormat;
+use crate::request_memory::RequestCharge;
 use crate::{
     Authenticator, ClientError, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer, Termination, TokenError,
 };
@@ -110,13 +112,15 @@ struct Credentials {
     claims_json: Box<str>,
     expires_at_s: u64,
     key: KeyReference,
+    /// For the socket, the claims, and the request of a one-shot query.
+    charge: RequestCharge,
 }
 
 /// The subscriptions of one `subscribe` message that has not been answered, or one suspended subscription.
 struct PendingGroup {
     subscriptions: Vec<Subscription>,
     /// The entries that are not subscriptions yet. The group is not answered while it has any.
-    unbound_requests: Vec<SubscriptionRequest>,
+    unbound_requests: Vec<UnboundRequest>,
     /// Whether `unbound_requests` wait for `Connection::admitted_at`. Otherwise they wait for `resume_version`.
     is_awaiting_admission: bool,
     minimum_version: Option<Version>,
@@ -187,6 +191,8 @@ pub(crate) struct Connection {
     unbound_query: Option<Box<QueryRequest>>,
     /// The versions of the unanswered `sync` messages.
     sync_versions: BTreeSet<Version>,
+    /// Covers `sync_versions` as of the last `sync`.
+    sync_charge: Option<RequestCharge>,
     waits: Vec<Wait>,
     stall: Stall,
     lag: Lag,
@@ -229,6 +235,7 @@ impl Connection {
             pending_groups: Vec::new(),
             unbound_query: None,
             sync_versions: BTreeSet::new(),
+            sync_charge: None,
             waits: Vec::new(),
             stall: Stall::default(),
             lag: Lag::default(),
@@ -287,6 +294,9 @@ impl Connection {
         self.check_expiry(services.unix_time_s)?;
         if let Some(credentials) = &self.credentials {
             credentials.key.check_presence().map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
+        }
+        if self.blocked_since.is_some_and(|since| services.now - since >= BLOCKED_TIMEOUT) {
+            services.engines.subjects.check_blocked_connection(self.id, &services.config)?;
         }
         self.suspend_blocked_cursors(services);
         self.stall.release_held_changes(&mut services.engines, &self.active_subscriptions, services.now);

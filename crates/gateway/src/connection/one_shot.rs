@@ -9,6 +9,7 @@ use livejoin_protocol::client::{QueryRequest, SubscriptionRequest, error_code};
 use super::subscription::Subscription;
 use super::{Connection, PendingGroup, Services};
 use crate::ClientError;
+use crate::request_memory::HTTP_CONNECTION_BYTES;
 
 impl Connection {
     pub fn start_query(
@@ -17,7 +18,8 @@ impl Connection {
         token: &str,
         request: QueryRequest,
     ) -> Result<(), ClientError> {
-        self.authenticate_token(services, token)?;
+        let request_bytes = request.query.len() + request.params.get_size_bytes();
+        self.authenticate_token(services, token, HTTP_CONNECTION_BYTES + request_bytes)?;
         self.set_previous_version(services, request.previous);
         self.unbound_query = Some(Box::new(request));
         if self.is_awaiting_history(services) {
@@ -32,7 +34,7 @@ impl Connection {
         let QueryRequest { query, params, minimum_version, .. } = QueryRequest::clone(&request);
         let subscriber = self.create_subscriber(services);
         let subscription_request = SubscriptionRequest { id: 0, query, params, resume: None };
-        match Subscription::open(services, &subscriber, &subscription_request) {
+        match Subscription::open(services, &subscriber, &subscription_request, None) {
             Ok(subscription) => {
                 self.pending_groups.push(PendingGroup::new(vec![subscription], minimum_version, services.now));
             }
@@ -50,7 +52,7 @@ impl Connection {
     /// Turns the pending group back into `unbound_query`, if a deploy below its versions has unbound its request.
     pub(super) fn restore_unbound_query(&mut self) {
         if let Some(mut group) = self.pending_groups.pop_if(|group| !group.unbound_requests.is_empty()) {
-            let SubscriptionRequest { query, params, .. } = group.unbound_requests.remove(0);
+            let SubscriptionRequest { query, params, .. } = group.unbound_requests.remove(0).request;
             let minimum_version = group.minimum_version;
             self.unbound_query = Some(Box::new(QueryRequest { query, params, minimum_version, previous: None }));
         }

@@ -10,6 +10,7 @@ use super::route::RouteState;
 use super::subscription::Subscriber;
 use super::{Connection, ConnectionKind, Credentials, Services};
 use crate::output::MessageFormat;
+use crate::request_memory::{SYNC_VERSION_BYTES, WEBSOCKET_BYTES};
 use crate::subjects::format_subject;
 use crate::{ClientError, Termination};
 
@@ -42,7 +43,7 @@ impl Connection {
                 self.accepts_suspension = suspension;
                 self.accepts_unknown_outcome = outcome_unknown;
                 self.accepts_reset_differences = reset_differences;
-                self.authenticate_token(services, &token).map(drop)
+                self.authenticate_token(services, &token, WEBSOCKET_BYTES).map(drop)
             }
             (_, false) => Err(ClientError::new(error_code::UNAUTHORIZED, "the first message must be hello")),
             (ClientMessage::Hello { .. }, true) => Err(ClientError::new(
@@ -62,7 +63,7 @@ impl Connection {
                 Ok(())
             }
             (ClientMessage::Refresh { token }, true) => {
-                let expires_at = self.authenticate_token(services, &token)?;
+                let expires_at = self.authenticate_token(services, &token, WEBSOCKET_BYTES)?;
                 services.output.append_message(&ServerMessage::Refreshed { expires_at });
                 self.apply_claims(services)
             }
@@ -73,7 +74,7 @@ impl Connection {
             (ClientMessage::Unsubscribe { mut ids }, true) => {
                 ids.sort_unstable();
                 for group in &mut self.pending_groups {
-                    group.unbound_requests.retain(|request| ids.binary_search(&request.id).is_err());
+                    group.unbound_requests.retain(|entry| ids.binary_search(&entry.request.id).is_err());
                 }
                 self.retain_subscriptions(|subscription| {
                     let is_removed = ids.binary_search(&subscription.id).is_ok();
@@ -81,7 +82,7 @@ impl Connection {
                 });
                 Ok(())
             }
-            (ClientMessage::Sync { version }, true) => self.add_sync_version(version),
+            (ClientMessage::Sync { version }, true) => self.add_sync_version(services, version),
             (ClientMessage::Heartbeat { interval_ms }, true) => {
                 self.heartbeat.interval_ms = interval_ms;
                 Ok(())
@@ -150,8 +151,13 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns the token's expiry.
-    pub(super) fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
+    /// Charges the token's subject for its claims and `connection_bytes`. Returns the token's expiry.
+    pub(super) fn authenticate_token(
+        &mut self,
+        services: &mut Services,
+        token: &str,
+        connection_bytes: usize,
+    ) -> Result<u64, ClientError> {
         let identity = services.authenticator.verify_token(token, services.unix_time_s)?;
         let subject = format_subject(&identity.claims, token);
         services.engines.subjects.admit_connection(self.id, subject.clone(), &services.config)?;
@@ -161,8 +167,13 @@ impl Connection {
                 services.timers.insert((self.admitted_at, self.id));
             }
         }
-        let claims_json = serde_json::to_string(&identity.claims).expect("the claims have string keys").into();
-        self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s, key: identity.key });
+        let claims_json: Box<str> =
+            serde_json::to_string(&identity.claims).expect("the claims have string keys").into();
+        let replaced = self.credentials.as_ref().map(|old| &old.charge);
+        let charge =
+            services.engines.subjects.charge_request(self.id, connection_bytes + claims_json.len(), replaced)?;
+        self.credentials =
+            Some(Credentials { claims_json, expires_at_s: identity.expires_at_s, key: identity.key, charge });
         Ok(identity.expires_at_s)
     }
 
@@ -181,12 +192,17 @@ impl Connection {
         }
     }
 
-    fn add_sync_version(&mut self, version: Version) -> Result<(), ClientError> {
+    fn add_sync_version(&mut self, services: &Services, version: Version) -> Result<(), ClientError> {
         self.sync_versions.insert(version);
         if self.sync_versions.len() > PENDING_SYNC_COUNT_MAX {
             let message = format!("more than {PENDING_SYNC_COUNT_MAX} sync messages are unanswered");
             return Err(ClientError::new(error_code::RATE_LIMITED, message));
         }
+        let byte_count = self.sync_versions.len() * SYNC_VERSION_BYTES;
+        // The first few are part of an admitted connection.
+        let charge_versions =
+            || services.engines.subjects.charge_request(self.id, byte_count, self.sync_charge.as_ref());
+        self.sync_charge = (byte_count > WEBSOCKET_BYTES).then(charge_versions).transpose()?;
         Ok(())
     }
 }

@@ -13,10 +13,11 @@ use livejoin_sql::JsonObject;
 use smallvec::SmallVec;
 
 use super::Services;
-use crate::catalog::{PreparedQuery, ViewSpec};
+use crate::catalog::{Binding, PreparedQuery, ViewSpec};
 use crate::engines::{CursorId, CursorRole, CursorStart, CursorStatus, Engines, VERSION_MAX};
 use crate::merge::MergeCache;
 use crate::output::{MessageFormat, ResultEntry, ResultsMessage, SHARED_BYTES_MIN, append_json};
+use crate::request_memory::{CURSOR_BYTES, RequestCharge, count_request_bytes};
 use crate::subjects::format_claim;
 use crate::{ClientError, ConnectionId, GatewayMetrics};
 
@@ -38,6 +39,12 @@ pub(super) struct Subscription {
     pub binding_version: Version,
     /// Whether the client has been sent a result on this connection. It stays set during a suspension.
     is_active: bool,
+    pub charge: RequestCharge,
+}
+
+/// Returns the memory of the cursors and views of `binding`, as if no other subscription shared them.
+fn count_view_bytes(binding: &Binding) -> usize {
+    std::iter::once(&binding.view).chain(&binding.guards).map(|view| CURSOR_BYTES + view.parameters.len()).sum()
 }
 
 /// The properties of a connection that its subscriptions depend on.
@@ -73,12 +80,16 @@ impl Subscriber {
 }
 
 impl Subscription {
+    /// `replaced` is the charge of the entry or the subscription that this one replaces.
     pub fn open(
         services: &mut Services,
         subscriber: &Subscriber,
         request: &SubscriptionRequest,
+        replaced: Option<&RequestCharge>,
     ) -> Result<Self, ClientError> {
         let binding = services.get_catalog().bind_query(&request.query, &request.params, &subscriber.claims)?;
+        let byte_count = count_request_bytes(request) + count_view_bytes(&binding);
+        let charge = services.engines.subjects.charge_request(subscriber.connection, byte_count, replaced)?;
         subscriber.reserve_element_guards(&binding.guards, 0)?;
         let tenant = subscriber.get_tenant(services, &binding.query);
         let resume = request.resume.as_ref().map(|token| Some((Handle::decode_text(&token.handle)?, token.version)));
@@ -103,6 +114,7 @@ impl Subscription {
             guards: SmallVec::new(),
             binding_version: services.engines.log.context_version,
             is_active: false,
+            charge,
         };
         subscription.replace_guards(&mut services.engines, subscriber, &tenant, binding.guards);
         Ok(subscription)
@@ -124,6 +136,9 @@ impl Subscription {
             binding.view = binding.guards.remove(0);
         }
         subscriber.reserve_element_guards(&binding.guards, self.count_element_guards())?;
+        let byte_count = count_request_bytes(&self.create_request()) + count_view_bytes(&binding);
+        self.charge =
+            services.engines.subjects.charge_request(subscriber.connection, byte_count, Some(&self.charge))?;
         let tenant = subscriber.get_tenant(services, &binding.query);
         let engines = &mut services.engines;
         let old_view = engines.get_view_spec(self.result);

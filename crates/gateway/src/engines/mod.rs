@@ -12,6 +12,7 @@ mod known_log;
 mod links;
 mod moves;
 mod prefetch;
+mod slot_usage;
 mod views;
 
 use std::sync::Arc;
@@ -198,6 +199,7 @@ impl Engines {
     pub fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
         let expected_progress = self.links.start_tick(environment);
+        self.links.expire_fetches(now, |key, request_id| self.views[key].get_fetch_target(request_id));
         for key in self.links.list_keys() {
             if let Some(cause) = self.links.review_link(key, expected_progress, now) {
                 self.close_link(environment, key, cause);
@@ -292,7 +294,10 @@ impl Engines {
     ) -> CursorId {
         let view = self.views.get_or_create_view(spec, tenant);
         let (cursors, mut context) = self.split_cursors();
-        cursors.open_cursor(&mut context, connection, view, role, start)
+        let id = cursors.open_cursor(&mut context, connection, view, role, start);
+        let untouched_bytes = self.views.count_untouched_bytes() + self.cursors.count_untouched_bytes();
+        self.subjects.memory_pool.set_untouched_bytes(untouched_bytes);
+        id
     }
 
     pub fn close_cursor(&mut self, id: CursorId) -> CursorStart {

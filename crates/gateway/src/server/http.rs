@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, Either, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
@@ -23,6 +24,7 @@ use tokio::sync::mpsc;
 use super::Server;
 use super::descriptors::Registration;
 use super::event_stream::{EventStreamBody, QueryOutput};
+use super::http_charge::{CountedStream, HttpCharge};
 use super::stream::ClientStream;
 use super::websocket::serve_websocket;
 use crate::{ClientError, ConnectionId, Gateway, Termination};
@@ -34,7 +36,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// this close. Common ones do so after 60 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
-const HEADER_BYTES_MAX: usize = 64 << 10;
+pub(super) const HEADER_BYTES_MAX: usize = 64 << 10;
 
 const NOT_FOUND: &str = "not_found";
 const METHOD_NOT_ALLOWED: &str = "method_not_allowed";
@@ -43,13 +45,19 @@ const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 type Response = hyper::Response<Either<Full<Bytes>, EventStreamBody>>;
 
-pub(super) async fn serve_http(server: &Rc<Server>, stream: ClientStream, registration: &Registration<'_>) {
+pub(super) async fn serve_http(
+    server: &Rc<Server>,
+    stream: ClientStream,
+    registration: &Registration<'_>,
+    charge: &Rc<HttpCharge>,
+) {
     let has_request = Cell::new(false);
     let service = service_fn(|request| {
         has_request.set(true);
         registration.record_activity();
-        handle_request(server.clone(), request)
+        handle_request(server.clone(), charge.clone(), request)
     });
+    let stream = charge.wrap_stream(stream);
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEADER_BYTES_MAX);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service).with_upgrades());
@@ -63,16 +71,21 @@ pub(super) async fn serve_http(server: &Rc<Server>, stream: ClientStream, regist
     }
 }
 
-async fn handle_request(server: Rc<Server>, request: Request<Incoming>) -> Result<Response, Infallible> {
+async fn handle_request(
+    server: Rc<Server>,
+    charge: Rc<HttpCharge>,
+    request: Request<Incoming>,
+) -> Result<Response, Infallible> {
     let outcome = match (request.method(), request.uri().path()) {
         (&Method::GET, "/v1/live") => upgrade_connection(server, request),
-        (&Method::POST, "/v1/query") => run_query(&server, request).await,
+        (&Method::POST, "/v1/query") => run_query(&server, &charge, request).await,
         (&Method::OPTIONS, "/v1/query") => Ok(create_preflight_response()),
         (method, path @ ("/v1/live" | "/v1/query")) => {
             Err(ClientError::new(METHOD_NOT_ALLOWED, format!("{path} does not accept {method}")))
         }
         _ => Err(ClientError::new(NOT_FOUND, "this address serves GET /v1/live and POST /v1/query")),
     };
+    charge.finish_request();
     let mut response = outcome.unwrap_or_else(create_error_response);
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     Ok(response)
@@ -87,11 +100,11 @@ fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<
     let upgrade = hyper::upgrade::on(request);
     tokio::task::spawn_local(async move {
         if let Ok(upgraded) = upgrade.await {
-            let parts = upgraded.downcast::<TokioIo<ClientStream>>().expect("serve_http has passed this type");
+            let parts = upgraded.downcast::<TokioIo<CountedStream>>().expect("serve_http has passed this type");
             // A copy, so that the connection does not keep the HTTP server's buffer.
             let early_input = parts.read_buf.to_vec();
             drop(parts.read_buf);
-            serve_websocket(server, parts.io.into_inner(), early_input).await;
+            serve_websocket(server, parts.io.into_inner().stream, early_input).await;
         }
     });
     Ok(response)
@@ -101,6 +114,7 @@ fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<
 pub(super) struct RunningQuery {
     server: Rc<Server>,
     id: ConnectionId,
+    charge: Rc<HttpCharge>,
 }
 
 impl RunningQuery {
@@ -111,6 +125,7 @@ impl RunningQuery {
 
 impl Drop for RunningQuery {
     fn drop(&mut self) {
+        self.charge.set_suspended(false);
         self.server.gateway.call(|gateway, _| {
             gateway.handle_client_closed(self.id);
             gateway.get_transport_mut().queries.remove(self.id);
@@ -118,7 +133,11 @@ impl Drop for RunningQuery {
     }
 }
 
-async fn run_query(server: &Rc<Server>, request: Request<Incoming>) -> Result<Response, ClientError> {
+async fn run_query(
+    server: &Rc<Server>,
+    charge: &Rc<HttpCharge>,
+    request: Request<Incoming>,
+) -> Result<Response, ClientError> {
     let (head, body) = request.into_parts();
     let credentials = head.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let (_, token) = credentials
@@ -135,8 +154,10 @@ async fn run_query(server: &Rc<Server>, request: Request<Incoming>) -> Result<Re
         let start = if is_streaming { Gateway::start_event_stream } else { Gateway::start_query };
         let id = start(gateway, environment, token, request)?;
         gateway.get_transport_mut().queries.insert(id, sender);
-        Ok::<_, ClientError>(RunningQuery { server: server.clone(), id })
+        Ok::<_, ClientError>(RunningQuery { server: server.clone(), id, charge: charge.clone() })
     })?;
+    drop((head, body));
+    charge.set_suspended(true);
     let termination = match outputs.recv().await {
         Some(QueryOutput::Events(events)) => {
             return Ok(create_stream_response(EventStreamBody { query, first_events: Some(events), outputs }));
@@ -151,9 +172,15 @@ async fn run_query(server: &Rc<Server>, request: Request<Incoming>) -> Result<Re
     }
 }
 
-async fn read_body(body: Incoming, max_bytes: usize) -> Result<Bytes, ClientError> {
-    match tokio::time::timeout(READ_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
+async fn read_body(body: Incoming, max_bytes: usize) -> Result<Vec<u8>, ClientError> {
+    // Each chunk is copied, because even a chunk of one byte keeps a whole read buffer allocated.
+    let read_chunks =
+        Limited::new(body, max_bytes).into_data_stream().try_fold(Vec::new(), async |mut bytes, chunk| {
+            bytes.extend_from_slice(&chunk);
+            Ok(bytes)
+        });
+    match tokio::time::timeout(READ_TIMEOUT, read_chunks).await {
+        Ok(Ok(body)) => Ok(body),
         Ok(Err(error)) if error.is::<LengthLimitError>() => Err(ClientError::for_oversized_message(max_bytes)),
         Ok(Err(error)) => Err(ClientError::new(error_code::INVALID_MESSAGE, error)),
         Err(_) => Err(ClientError::new(error_code::INVALID_MESSAGE, format!("the body took over {READ_TIMEOUT:?}"))),

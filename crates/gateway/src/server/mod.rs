@@ -2,7 +2,10 @@
 
 mod descriptors;
 mod event_stream;
+mod frame_tracker;
 mod http;
+mod http_charge;
+mod input_buffers;
 mod keys;
 mod log_servers;
 mod outage;
@@ -21,6 +24,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::Role;
 use livejoin_runtime::{
     LocalHandle, MemoryOptions, NodeOptions, NodeRuntime, ServerTls, accept_connection, bind_listener,
+    release_freed_memory,
 };
 use prometheus_client::registry::Registry;
 use socket2::{SockRef, TcpKeepalive};
@@ -28,9 +32,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
 
 use self::descriptors::{EvictableSockets, Registration};
+use self::http_charge::HttpCharge;
+use self::input_buffers::InputBuffers;
 use self::keys::AuthenticationOptions;
 use self::socket::SocketTransport;
 use self::stream::ClientStream;
+use crate::request_memory::HTTP_CONNECTION_BYTES;
 use crate::{Gateway, GatewayConfig, GatewayMetrics};
 
 /// The kernel closes a connection whose peer has accepted no data for this long.
@@ -38,6 +45,12 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The connections accepted before other tasks run. Handshakes that wait in the kernel's queue delay no delivery.
 const ACCEPT_BATCH_COUNT: usize = 8;
+
+/// Code, stacks, and the pages that the allocator keeps for each size class.
+const MEMORY_OVERHEAD_BYTES: usize = 96 << 20;
+
+/// The state and the buffers of a TLS session.
+const TLS_SESSION_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct GatewayOptions {
@@ -86,6 +99,14 @@ struct Server {
     config: GatewayConfig,
     tls: Option<ServerTls>,
     evictable_sockets: EvictableSockets,
+    input_buffers: Rc<InputBuffers>,
+}
+
+impl Server {
+    /// Returns the charge of a socket that belongs to no subject, before any input.
+    fn get_socket_bytes(&self) -> usize {
+        HTTP_CONNECTION_BYTES + if self.tls.is_some() { TLS_SESSION_BYTES } else { 0 }
+    }
 }
 
 /// Runs a gateway until SIGTERM. Must be called inside `livejoin_runtime::block_on_local`.
@@ -100,17 +121,18 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
 
     let mut registry = Registry::default();
     let metrics = GatewayMetrics::register(&mut registry);
-    let memory_pool = options.memory.create_pool(0)?;
+    let memory_pool = options.memory.create_pool(MEMORY_OVERHEAD_BYTES)?;
     let config = options.config.fit_buffers(&memory_pool);
     let transport = SocketTransport::default();
     let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
+    let input_buffers = InputBuffers::new(memory_pool.clone());
     gateway.set_memory_pool(memory_pool);
     gateway.enable_log_checks();
     gateway.set_zone(options.node.zone.clone());
     gateway.set_tenant_claim(options.tenant_claim);
     let mut runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
     runtime.set_wake_interval(Duration::from_micros(options.wake_interval_us.into()));
-    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config, tls, evictable_sockets });
+    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config, tls, evictable_sockets, input_buffers });
     if let Some(url) = options.authentication.jwks_url {
         spawn_local(keys::refresh_key_set(server.clone(), keys::create_http_client()?, url));
     }
@@ -121,6 +143,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     spawn_local(peer_gateways::watch_gateways(runtime.get_local_handle(), peers, options.node.name));
     let addresses = options.node.log_servers;
     spawn_local(log_servers::watch_log_servers(runtime.get_local_handle(), runtime.create_peers(), addresses));
+    spawn_local(release_freed_memory());
     spawn_local(accept_clients(server, listener));
     runtime.run().await
 }
@@ -151,21 +174,28 @@ async fn accept_clients(server: Rc<Server>, listener: TcpListener) {
             server.evictable_sockets.make_room(websocket_count);
             let server = server.clone();
             spawn_local(async move {
-                let serve = async |registration: &Registration<'_>| serve_client(&server, stream, registration).await;
-                server.evictable_sockets.serve_socket(serve).await;
+                let charge = HttpCharge::new(server.input_buffers.create_charge().await, server.get_socket_bytes());
+                let serve =
+                    async |registration: &Registration<'_>| serve_client(&server, stream, registration, &charge).await;
+                charge.run_until_evicted(server.evictable_sockets.serve_socket(serve)).await;
             });
         }
         tokio::task::yield_now().await;
     }
 }
 
-async fn serve_client(server: &Rc<Server>, stream: TcpStream, registration: &Registration<'_>) {
+async fn serve_client(
+    server: &Rc<Server>,
+    stream: TcpStream,
+    registration: &Registration<'_>,
+    charge: &Rc<HttpCharge>,
+) {
     let stream = match &server.tls {
         None => Some(ClientStream::Plain(stream)),
         // Boxed, so that the handshake's large state is not part of a plain connection's task.
         Some(tls) => Box::pin(tls.accept_stream(stream)).await.map(|stream| ClientStream::Tls(Box::new(stream))),
     };
     if let Some(stream) = stream {
-        http::serve_http(server, stream, registration).await;
+        http::serve_http(server, stream, registration, charge).await;
     }
 }

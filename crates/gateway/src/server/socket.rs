@@ -20,6 +20,7 @@ use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::event_stream::{KEEPALIVE_EVENT, QueryOutput, encode_events};
+use super::frame_tracker::FrameTracker;
 use super::stream::ClientStream;
 use crate::output::RETAINED_BUFFER_BYTES;
 use crate::{ClientTransport, ConnectionId, MessageBuffer, MessagePart, Termination, Writability};
@@ -39,11 +40,21 @@ pub(super) struct Socket {
     /// Whether `unwritten` or the TLS session holds data, or a write has failed.
     pub is_blocked: bool,
     pub termination: Option<Termination>,
+    /// Boxed, so that a delivery reads no further cache line.
+    pub input_frames: Box<FrameTracker>,
 }
 
 impl Socket {
     pub fn new(stream: ClientStream, waker: Waker) -> Self {
-        Self { stream, waker, unwritten: VecDeque::new(), total_queued_bytes: 0, is_blocked: false, termination: None }
+        Self {
+            stream,
+            waker,
+            unwritten: VecDeque::new(),
+            total_queued_bytes: 0,
+            is_blocked: false,
+            termination: None,
+            input_frames: Box::default(),
+        }
     }
 
     /// Writes what the stream takes at once, and leaves the remainder and any error to the socket's task.
@@ -59,6 +70,10 @@ impl Socket {
         }
         self.total_queued_bytes += (size_of::<Bytes>() + bytes.len()) as u64;
         self.unwritten.push_back(keep_remainder(bytes));
+    }
+
+    pub fn count_unwritten_bytes(&self) -> usize {
+        self.unwritten.iter().map(Bytes::len).sum()
     }
 
     /// Leaves all further writes to the socket's task, until it has finished them.
@@ -109,7 +124,10 @@ impl io::Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut buffer = ReadBuf::new(buffer);
         match Pin::new(&mut self.stream).poll_read(&mut Context::from_waker(&self.waker), &mut buffer)? {
-            Poll::Ready(()) => Ok(buffer.filled().len()),
+            Poll::Ready(()) => {
+                self.input_frames.record_input(buffer.filled());
+                Ok(buffer.filled().len())
+            }
             Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
         }
     }

@@ -1,6 +1,6 @@
 //! The task of one WebSocket: reads frames, completes blocked writes, and closes.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::future::poll_fn;
 use std::io::{ErrorKind, Read};
 use std::ops::ControlFlow;
@@ -17,12 +17,16 @@ use tungstenite::{Error, Message};
 
 use super::Server;
 use super::descriptors::Registration;
+use super::input_buffers::InputCharge;
 use super::socket::Socket;
 use super::stream::ClientStream;
 use crate::{ClientError, ConnectionId, Termination};
 
-/// Every connection keeps this much. A larger message grows the buffer.
+/// Every connection keeps this much. A larger message grows the buffer until the connection is idle.
 const READ_BUFFER_BYTES: usize = 512;
+
+/// The buffers of a frame and of the fragments before it take up to this multiple of the size of their message.
+const MESSAGE_BUFFER_FACTOR: usize = 3;
 
 /// How long a closing connection may take to write its last messages.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,17 +43,27 @@ struct Session {
     protocol: WebSocketContext,
     /// The replies that have been queued since the socket was last writable.
     blocked_reply_bytes: u64,
+    input_charge: InputCharge,
+    /// Whether a text message has arrived. The first one either authenticates the connection or ends it.
+    has_message: bool,
+}
+
+fn create_protocol(server: &Server, early_input: Vec<u8>) -> WebSocketContext {
+    let size_limit = Some(server.config.max_message_bytes);
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
+    let config = config.max_message_size(size_limit).max_frame_size(size_limit);
+    WebSocketContext::from_partially_read(early_input, Role::Server, Some(config))
 }
 
 /// `early_input` is what the HTTP server has read beyond the handshake.
 pub(super) async fn serve_websocket(server: Rc<Server>, stream: ClientStream, early_input: Vec<u8>) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let size_limit = Some(server.config.max_message_bytes);
-    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
-    let config = config.max_message_size(size_limit).max_frame_size(size_limit);
-    let protocol = WebSocketContext::from_partially_read(early_input, Role::Server, Some(config));
-    let socket = Rc::new(RefCell::new(Socket::new(stream, waker)));
-    let mut session = Session { server, socket, protocol, blocked_reply_bytes: 0 };
+    let mut socket = Socket::new(stream, waker);
+    socket.input_frames.peak_message_bytes = early_input.len();
+    socket.input_frames.record_input(&early_input);
+    let (socket, protocol) = (Rc::new(RefCell::new(socket)), create_protocol(&server, early_input));
+    let input_charge = server.input_buffers.create_charge().await;
+    let mut session = Session { server, socket, protocol, blocked_reply_bytes: 0, input_charge, has_message: false };
 
     let opened = session.server.gateway.call(|gateway, environment| {
         let id = gateway.open_connection(environment).ok()?;
@@ -58,7 +72,14 @@ pub(super) async fn serve_websocket(server: Rc<Server>, stream: ClientStream, ea
     });
     let termination = match opened {
         Some(id) => {
-            let termination = poll_fn(|context| session.poll_socket(context, id)).await;
+            let termination = poll_fn(|context| {
+                let outcome = session.poll_socket(context, id);
+                if outcome.is_pending() {
+                    session.charge_input(id);
+                }
+                outcome
+            })
+            .await;
             session.server.gateway.call(|gateway, _| {
                 gateway.handle_client_closed(id);
                 gateway.get_transport_mut().sockets.remove(id);
@@ -70,7 +91,10 @@ pub(super) async fn serve_websocket(server: Rc<Server>, stream: ClientStream, ea
     };
     let server = session.server.clone();
     let close_socket = async |_: &Registration<'_>| {
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, session.close_socket(termination)).await;
+        let charge = server.input_buffers.create_charge().await;
+        charge.set_byte_count(server.get_socket_bytes() + session.socket.borrow().count_unwritten_bytes());
+        let close = async { _ = tokio::time::timeout(CLOSE_TIMEOUT, session.close_socket(termination)).await };
+        charge.run_until_evicted(close).await;
     };
     // Boxed, so that the timer is not part of every open connection's task.
     Box::pin(server.evictable_sockets.serve_socket(close_socket)).await;
@@ -106,16 +130,49 @@ impl Session {
         Poll::Pending
     }
 
+    /// Charges the buffers that outlast this poll, and ends the connection if they are evicted.
+    fn charge_input(&mut self, id: ConnectionId) {
+        // A frame above the limit is refused at its header.
+        let message_bytes =
+            self.socket.borrow().input_frames.peak_message_bytes.min(self.server.config.max_message_bytes);
+        let buffer_bytes = if message_bytes > READ_BUFFER_BYTES { MESSAGE_BUFFER_FACTOR * message_bytes } else { 0 };
+        let socket_bytes = if self.has_message { 0 } else { self.server.get_socket_bytes() };
+        self.input_charge.set_byte_count(socket_bytes + buffer_bytes);
+        if self.input_charge.is_evicted() {
+            let error =
+                ClientError::new(error_code::UNAVAILABLE, "the gateway has no memory for an incomplete message");
+            self.server.gateway.call(|gateway, _| gateway.handle_client_error(id, error));
+            self.free_read_buffer();
+        }
+    }
+
+    /// Discards any unhandled input.
+    fn free_read_buffer(&mut self) {
+        self.protocol = create_protocol(&self.server, Vec::new());
+        self.socket.borrow_mut().input_frames.peak_message_bytes = 0;
+        self.input_charge.release_bytes();
+    }
+
     /// Handles one frame. Breaks if the client has closed or failed.
     fn poll_frame(&mut self, id: ConnectionId) -> Poll<ControlFlow<()>> {
         let frame = self.protocol.read(&mut *self.socket.borrow_mut());
         let error = match frame {
             Ok(Message::Text(text)) => {
+                self.has_message = true;
+                self.input_charge.release_bytes();
                 self.server.gateway.call(|gateway, environment| gateway.handle_client_message(environment, id, &text));
                 None
             }
             Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => None,
-            Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+            Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {
+                let frames = Ref::map(self.socket.borrow(), |socket| &socket.input_frames);
+                let is_buffer_unused = frames.peak_message_bytes > READ_BUFFER_BYTES && frames.is_between_messages();
+                drop(frames);
+                if is_buffer_unused {
+                    self.free_read_buffer();
+                }
+                return Poll::Pending;
+            }
             Ok(Message::Close(_))
             | Err(Error::Io(_) | Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => {
                 return Poll::Ready(ControlFlow::Break(()));
@@ -138,6 +195,7 @@ impl Session {
         });
         // Also sends the reply to a client's close frame. An error means that the client has gone.
         _ = self.protocol.close(&mut *self.socket.borrow_mut(), frame);
+        self.free_read_buffer();
         poll_fn(|context| self.socket.borrow_mut().poll_shutdown(context)).await?;
         // Closing a socket with unread input resets the connection, which can destroy the last messages.
         poll_fn(|_| {

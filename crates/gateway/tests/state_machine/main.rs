@@ -7,6 +7,7 @@ mod failures;
 mod guards;
 mod harness;
 mod isolation;
+mod memory;
 mod random;
 mod recovery;
 mod requests;

@@ -3,6 +3,8 @@
 mod costs;
 mod deploys;
 mod event_streams;
+#[cfg(target_os = "linux")]
+mod gateway_memory;
 mod guards;
 mod limits;
 #[cfg(target_os = "linux")]

@@ -24,6 +24,7 @@ pub use self::rewind::is_result_discarded;
 pub use self::view_events::ViewReaders;
 use super::known_log::KnownLog;
 use super::links::LinkSet;
+use super::slot_usage::SlotUsage;
 use super::views::{FetchRequest, ViewTable};
 use super::{CursorId, VERSION_MAX, ViewKey};
 use crate::subjects::Subjects;
@@ -32,6 +33,7 @@ use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 #[derive(Default)]
 pub struct CursorTable {
     cursors: SlotMap<CursorId, Cursor>,
+    slot_usage: SlotUsage,
 }
 
 /// What the transition of a cursor reads and changes, besides the cursor.
@@ -56,6 +58,10 @@ impl Index<CursorId> for CursorTable {
 impl CursorTable {
     pub fn get_count(&self) -> usize {
         self.cursors.len()
+    }
+
+    pub fn count_untouched_bytes(&mut self) -> usize {
+        self.slot_usage.count_untouched_bytes(&self.cursors)
     }
 
     pub fn open_cursor(

@@ -41,7 +41,8 @@ impl ViewReaders<'_> {
             _ => None,
         };
         if context.config.cache_results && kind == FetchKind::Initial {
-            context.views.cache_result(*key, &change, context.config.max_buffer_bytes);
+            let bytes_max = context.subjects.memory_pool.limit_buffer_bytes(context.config.max_buffer_bytes);
+            context.views.cache_result(*key, &change, bytes_max);
         }
         for id in fetch.cursors {
             let cursor = &mut table.cursors[id];
@@ -86,10 +87,11 @@ impl ViewReaders<'_> {
     /// view, so that a delta of any size reaches the connections that keep up.
     pub fn enforce_buffer_limits(&mut self) {
         let config = self.context.config;
+        let buffer_bytes_max = self.context.subjects.memory_pool.limit_buffer_bytes(config.max_buffer_bytes);
         while let deltas = self.context.views[self.key].get_deltas()
             && let Some(oldest_version) = deltas.get_oldest_delta().map(|delta| delta.version)
             && let is_view_full = deltas.get_size_bytes() > config.max_view_buffer_bytes
-            && (is_view_full || self.context.views.get_buffered_bytes() > config.max_buffer_bytes)
+            && (is_view_full || self.context.views.get_buffered_bytes() > buffer_bytes_max)
         {
             let mut compactions = Compactions::default();
             for id in self.list_cursors() {

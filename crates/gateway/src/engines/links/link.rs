@@ -155,7 +155,6 @@ impl EngineLink {
         if let Some(time) = environment.get_partial_receive_time(self.get_id()) {
             self.progress.record_partial_receive(time);
         }
-        self.fetches.expire_fetches(now);
         self.frontier.repeat_log_advance();
         self.standbys.expire_fetches(now);
         if !self.is_unused() {

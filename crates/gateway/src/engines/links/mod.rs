@@ -20,7 +20,7 @@ use livejoin_protocol::Address;
 use livejoin_protocol::timing::{
     ENGINE_SILENCE_MAX, FRONTIER_LAG_MAX, INPUT_LEASE_RENEWAL_INTERVAL, VIEW_HEARTBEAT_INTERVAL,
 };
-use livejoin_protocol::view::{AvailabilityReport, ViewRequest};
+use livejoin_protocol::view::{Availability, AvailabilityReport, ViewRequest};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 use slotmap::SlotMap;
@@ -31,10 +31,10 @@ pub use self::link::EngineLink;
 use self::link::LogVersion;
 pub use self::open_views::{SlowTransfer, WithheldView};
 use self::progress::LAG_TIMEOUT;
-pub use self::queue::QueuedFetch;
+pub use self::queue::{QueuedFetch, send_fitting_fetches};
 use self::selector::EngineSelector;
 pub use self::selector::Health;
-use super::LinkKey;
+use super::{LinkKey, ViewKey};
 use crate::catalog::ViewSpec;
 use crate::{ConnectionId, GatewayMetrics};
 
@@ -340,6 +340,24 @@ impl LinkSet {
         let recent_entry = self.recent_frontiers.iter().rfind(|(time, _)| now >= *time + FRONTIER_LAG_MAX);
         let recent_frontier = recent_entry.and_then(|(_, frontier)| *frontier);
         ExpectedProgress { frontier, recent_frontier, is_log_followed: self.is_log_followed(now) }
+    }
+
+    /// `get_target` returns the view and the minimum version of the fetch with a request id.
+    pub(super) fn expire_fetches<'v>(
+        &mut self,
+        now: Instant,
+        get_target: impl Fn(ViewKey, u64) -> (&'v ViewSpec, Version),
+    ) {
+        let highest_frontier = self.get_highest_frontier();
+        for link in self.links.values_mut() {
+            let address = link.get_address().clone();
+            link.fetches.expire_fetches(now, |request_id, key| {
+                let (spec, minimum_version) = get_target(key, request_id);
+                self.selector.is_busy(&address)
+                    && self.selector.get_availability(&address, spec) == Availability::Current
+                    && Some(minimum_version) <= highest_frontier
+            });
+        }
     }
 
     /// Returns the highest frontier that any link had at least `LAG_TIMEOUT` ago.

@@ -11,8 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
-use rustc_hash::FxHashMap;
+use livejoin_protocol::view::{Fetch, ViewRequest};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::engines::ViewKey;
 
@@ -22,6 +24,32 @@ const TENANT_FETCH_COUNT_MAX: usize = 32;
 /// A fetch stops counting as in flight after this time, so that fetches which wait for a lagging input or for a
 /// future version cannot block the others.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Once this many expired fetches are unanswered, those that wait only for their turn on a busy engine stay in flight.
+const EXPIRED_COUNT_MAX: usize = 512;
+
+/// No further fetch joins a link's send queue of this size, so large parameters cannot make it overflow.
+const SEND_QUEUE_BYTES_MAX: usize = 1 << 20;
+
+/// Sends the `fetches` that fit the send queue of `link`, and takes no others. Returns their number.
+pub fn send_fitting_fetches(
+    environment: &mut dyn Environment,
+    link: LinkId,
+    mut fetches: impl Iterator<Item = Fetch>,
+) -> usize {
+    let (mut batch, mut queued_bytes) = (Vec::new(), environment.get_queued_bytes(link));
+    while queued_bytes < SEND_QUEUE_BYTES_MAX
+        && let Some(fetch) = fetches.next()
+    {
+        queued_bytes += fetch.parameters.len();
+        batch.push(fetch);
+    }
+    let fetch_count = batch.len();
+    if fetch_count > 0 {
+        environment.send_message(link, ViewRequest::Fetch(batch).into());
+    }
+    fetch_count
+}
 
 pub struct QueuedFetch {
     pub view: ViewKey,
@@ -88,6 +116,8 @@ pub struct FetchQueue {
     admitted: PriorityQueue,
     /// The time at which each fetch in flight was sent.
     sent_times: BTreeMap<u64, Instant>,
+    /// The unanswered fetches that no longer count as in flight. Never iterated.
+    expired_ids: FxHashSet<u64>,
 }
 
 impl FetchQueue {
@@ -110,8 +140,9 @@ impl FetchQueue {
         self.fetches.insert(request_id, fetch);
     }
 
-    /// Forgets an answered, cancelled or expired fetch, and admits the next one of its tenant.
+    /// Forgets an answered or cancelled fetch, and admits the next one of its tenant.
     pub fn remove_fetch(&mut self, request_id: u64) {
+        self.expired_ids.remove(&request_id);
         let Some(fetch) = self.fetches.remove(&request_id) else { return };
         let tenant = self.tenants.get_mut(&fetch.tenant).expect("a fetch's tenant is listed");
         if tenant.waiting.remove_request(request_id, &fetch) {
@@ -133,10 +164,18 @@ impl FetchQueue {
         Some((request_id, self.fetches[&request_id].view))
     }
 
-    pub fn expire_fetches(&mut self, now: Instant) {
+    /// `is_awaiting_turn` gets the request id and the view of a fetch. It returns whether only the engine's load delays it.
+    pub fn expire_fetches(&mut self, now: Instant, is_awaiting_turn: impl Fn(u64, ViewKey) -> bool) {
         let expired = self.sent_times.iter().filter(|(_, sent_at)| **sent_at + ADMISSION_TIMEOUT <= now);
         let request_ids: Vec<u64> = expired.map(|(request_id, _)| *request_id).collect();
-        request_ids.into_iter().for_each(|request_id| self.remove_fetch(request_id));
+        for request_id in request_ids {
+            if self.expired_ids.len() < EXPIRED_COUNT_MAX
+                || !is_awaiting_turn(request_id, self.fetches[&request_id].view)
+            {
+                self.remove_fetch(request_id);
+                self.expired_ids.insert(request_id);
+            }
+        }
     }
 }
 
@@ -174,9 +213,10 @@ mod tests {
 
         [5, 33, 6].into_iter().for_each(|request_id| queue.remove_fetch(request_id));
         assert_eq!(send_fetches(&mut queue, start, 128), [32, 34]);
-        queue.expire_fetches(start + ADMISSION_TIMEOUT);
+        queue.expire_fetches(start + ADMISSION_TIMEOUT, |_, _| true);
         assert_eq!(send_fetches(&mut queue, start, 128), Vec::from_iter(35..67));
-        (0..10_000).for_each(|request_id| queue.remove_fetch(request_id));
+        (0..=10_000).for_each(|request_id| queue.remove_fetch(request_id));
         assert!(queue.tenants.is_empty() && queue.fetches.is_empty() && queue.sent_times.is_empty());
+        assert!(queue.expired_ids.is_empty());
     }
 }

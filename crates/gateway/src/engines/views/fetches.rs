@@ -99,6 +99,10 @@ impl ViewFetches {
         cursors.is_empty()
     }
 
+    pub fn get_request(&self, request_id: u64) -> &FetchRequest {
+        &self.0.iter().find(|fetch| fetch.request_id == request_id).expect("the fetch is pending").request
+    }
+
     pub fn find_fetch_mut(&mut self, request_id: u64) -> Option<&mut PendingFetch> {
         self.0.iter_mut().find(|fetch| fetch.request_id == request_id)
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
-use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResultChange, ViewId, ViewRequest};
+use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResultChange, ViewId};
 use slotmap::SlotMap;
 
 pub use self::deltas::Delta;
@@ -24,7 +24,8 @@ use self::opening::Opening;
 pub use self::opening::{Answer, Head};
 pub use self::standbys::StandbyState;
 use self::standbys::Standbys;
-use super::links::{LinkSet, QueuedFetch};
+use super::links::{LinkSet, QueuedFetch, send_fitting_fetches};
+use super::slot_usage::SlotUsage;
 use super::{CursorId, LinkKey, ViewKey};
 use crate::account::Account;
 use crate::catalog::ViewSpec;
@@ -83,6 +84,13 @@ impl View {
         self.refusing_link
     }
 
+    /// Returns the view and the minimum version of a pending fetch.
+    pub fn get_fetch_target(&self, request_id: u64) -> (&ViewSpec, Version) {
+        let request = self.fetches.get_request(request_id);
+        let resume_version = request.resume.map_or(Version::INITIAL, |(_, version)| version);
+        (&self.spec, request.minimum_version.max(resume_version))
+    }
+
     fn create_fetch(
         &self,
         request_id: u64,
@@ -106,6 +114,7 @@ impl View {
 #[derive(Default)]
 pub struct ViewTable {
     views: SlotMap<ViewKey, View>,
+    slot_usage: SlotUsage,
     /// Randomly seeded, because clients choose the parameters. Never iterated.
     keys_by_spec: HashMap<ViewSpec, ViewKey>,
     /// Views without an opening that may need one.
@@ -131,6 +140,10 @@ impl Index<ViewKey> for ViewTable {
 impl ViewTable {
     pub fn get_count(&self) -> usize {
         self.views.len()
+    }
+
+    pub fn count_untouched_bytes(&mut self) -> usize {
+        self.slot_usage.count_untouched_bytes(&self.views)
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
@@ -285,22 +298,19 @@ impl ViewTable {
         links: &mut LinkSet,
         in_flight_count_max: usize,
     ) -> usize {
-        let mut sent_count = 0;
+        let (mut sent_count, now) = (0, environment.get_time());
         for link in links.iter_links_mut().filter(|link| link.has_context()) {
-            let mut fetches = Vec::new();
-            while link.fetches.get_sent_count() < in_flight_count_max
-                && let Some((request_id, key)) = link.fetches.send_fetch(environment.get_time())
-            {
+            let (link_id, free_count) =
+                (link.get_id(), in_flight_count_max.saturating_sub(link.fetches.get_sent_count()));
+            let fetches = std::iter::from_fn(|| {
+                let (request_id, key) = link.fetches.send_fetch(now)?;
                 let view = &mut self.views[key];
                 let request = view.fetches.become_sent(request_id);
                 link.frontier.request_log_advance(request.advance_above);
                 let id = view.opening.as_ref().expect("a queued fetch's view has a link").get_id();
-                fetches.push(view.create_fetch(request_id, id, request.minimum_version, request.resume));
-            }
-            if !fetches.is_empty() {
-                sent_count += fetches.len();
-                environment.send_message(link.get_id(), ViewRequest::Fetch(fetches).into());
-            }
+                Some(view.create_fetch(request_id, id, request.minimum_version, request.resume))
+            });
+            sent_count += send_fitting_fetches(environment, link_id, fetches.take(free_count));
         }
         sent_count
     }

@@ -4,11 +4,11 @@ use std::time::Instant;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
-use livejoin_protocol::view::{Fetch, Lane, Promotion, ViewId, ViewRequest};
+use livejoin_protocol::view::{Fetch, Lane, Promotion, ViewId};
 use smallvec::SmallVec;
 
 use super::{View, ViewTable};
-use crate::engines::links::{LinkSet, WithheldView};
+use crate::engines::links::{LinkSet, WithheldView, send_fitting_fetches};
 use crate::engines::{LinkKey, ViewKey};
 
 /// At most one per link. A view has several only while one replaces another.
@@ -143,11 +143,9 @@ impl ViewTable {
                 is_standby: true,
                 ..self.views[key].create_fetch(id.0, id, minimum_version, None)
             };
+            let link_id = link.get_id();
             let standbys = std::iter::from_fn(|| link.standbys.send_fetch(in_flight_count_max, now));
-            let fetches = Vec::from_iter(standbys.map(create_fetch));
-            if !fetches.is_empty() {
-                environment.send_message(link.get_id(), ViewRequest::Fetch(fetches).into());
-            }
+            send_fitting_fetches(environment, link_id, standbys.map(create_fetch));
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct Network {
     pub is_receiving: bool,
     /// A new link is accepted after one round trip, and served after five.
     pub handshake_round_trip: Duration,
+    /// The size of every link's send queue.
+    pub queued_bytes: usize,
 }
 
 impl Environment for Network {
@@ -77,7 +79,7 @@ impl Environment for Network {
     }
 
     fn get_queued_bytes(&self, _link: LinkId) -> usize {
-        0
+        self.queued_bytes
     }
 }
 
@@ -202,6 +204,7 @@ impl Cluster {
                 link_count: 0,
                 is_receiving: false,
                 handshake_round_trip: Duration::ZERO,
+                queued_bytes: 0,
             },
             log: Log::new(1),
             upstream: UpstreamScenario::Reached,
