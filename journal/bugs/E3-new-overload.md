@@ -23,5 +23,7 @@ checks, on PostgreSQL 15.20 and a machine with a load of 24.
 
 With a synchronous standby, many batches wait for visibility, and pay for two checks. That was not measured.
 
-**Limits.** An overload that is dropped again before a check sees it refuses nothing. The query keeps the functions that it was deployed with, as a view does. The same holds
-until a lock ends, if the overload was created while no source was connected.
+**The two remaining cases.** An overload that was dropped again before a check went unnoticed, as did one that was created while no source was connected and a table was locked.
+The check now counts the index entries of deleted overloads, and the checkpoint has the overloads' revision and the untested queries: see [proven intervals](../proven-intervals.md).
+The tests are `definition_history.rs` and `deliver_no_commit_after_an_overload_that_is_new_to_a_restarted_source_while_a_table_is_locked`. Each such deleted row makes all queries
+wait until the source has caught up.

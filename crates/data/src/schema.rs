@@ -108,7 +108,7 @@ pub struct Table {
     /// that of the one which clears it or replaces the table (exclusive).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_reason: Option<String>,
-    /// Set if the table replaced one that had the same values in the columns of both: the first id of that series.
+    /// Set if the table replaced an earlier copy of the same upstream table: the first id of that series.
     /// Queries keep their fingerprints across such a replacement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_id: Option<TableId>,

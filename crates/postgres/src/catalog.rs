@@ -219,7 +219,11 @@ impl Catalog {
     ) -> Result<Self> {
         let (mut definitions, identifiers) = read_definitions(connection, source).await?;
         let source = &source.include_definitions(&definitions);
-        let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
+        // A query that does not compile may have read these through a definition that is gone.
+        let deployed_tables = deployed.iter().flat_map(|schema| &schema.names).flat_map(|names| &names.tables);
+        let mut names = source.list_qualified_names();
+        names.extend(deployed_tables.map(|table| [table.get_schema_name().to_owned(), table.name.clone()]));
+        let names = serde_json::to_string(&names).expect("the names are strings");
         let values = [
             (":skips_locked", known_expressions.is_some().to_string()),
             (":has_all_tables", (scope == CatalogScope::AllTables).to_string()),

@@ -13,6 +13,9 @@ use crate::mapping::Mapping;
 /// A hash of a `Dependency`.
 pub(crate) type DependencyId = u64;
 
+/// Every query depends on the absence of overloads. Only their hidden rows have this id, since `shadowing` tests the others.
+pub(crate) const OVERLOADS_DEPENDENCY_ID: DependencyId = 0;
+
 /// A text that changes with some catalog rows of each dependency.
 pub(crate) type DependencyStates = BTreeMap<DependencyId, String>;
 
@@ -39,7 +42,7 @@ pub(crate) fn compute_dependency_id(dependency: &Dependency) -> DependencyId {
 }
 
 /// Returns an SQL expression for the entries that a scan of `rows` visits in `index_names`, without its visible rows.
-fn build_hidden_count_sql(rows: &str, index_names: &[&str]) -> String {
+pub(crate) fn build_hidden_count_sql(rows: &str, index_names: &[&str]) -> String {
     let counters = index_names.iter().map(|name| format!("pg_stat_get_xact_tuples_returned('{name}'::regclass)"));
     let entry_count = Vec::from_iter(counters).join(" + ");
     format!("-({entry_count}) - (SELECT count(*) FROM {rows}) + ({entry_count})")

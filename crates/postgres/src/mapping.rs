@@ -26,8 +26,10 @@ use crate::settings::UpstreamSettings;
 #[derive(Clone)]
 pub(crate) struct Mapping {
     pub application: Arc<Application>,
-    /// The tables that queries read.
+    /// The tables that queries read, or that `retain_stored_columns` keeps.
     pub tables: Vec<Arc<TableMapping>>,
+    /// While a query does not compile: the described tables that no other query reads.
+    unread_tables: Arc<[CatalogTable]>,
     /// The enums that a query may name, also if no replicated column has them.
     pub named_enum_ids: BTreeSet<u32>,
     /// Every commit that the catalog reflects ends at or below this LSN.
@@ -77,6 +79,25 @@ impl Mapping {
         if errors.is_empty() { Ok(()) } else { Err(SourceError::Setup(errors.join("\n"))) }
     }
 
+    /// As `check_complete`, for a deploy that replaces `current`. A table that cannot be replicated keeps waiting if only
+    /// unchanged queries read it.
+    pub fn check_deployable(&self, source: &ApplicationSource, current: &Self) -> Result<()> {
+        let is_left_waiting = |mapping: &TableMapping| {
+            current.find_table(&mapping.table.name).is_some_and(|old| old.problem.is_some())
+                && !self.is_read_by_new_query(mapping, current)
+        };
+        let tables = self.tables.iter().filter(|mapping| !is_left_waiting(mapping)).cloned().collect();
+        Self { tables, ..self.clone() }.check_complete(source)
+    }
+
+    /// Returns whether a query that `current` lacks, or its guard, reads the table of `mapping`, which is among `tables`.
+    pub fn is_read_by_new_query(&self, mapping: &TableMapping, current: &Self) -> bool {
+        (self.application.list_queries().iter())
+            .filter(|query| current.application.get_query_by_fingerprint(query.fingerprint).is_none())
+            .flat_map(|query| [query].into_iter().chain(&query.guard))
+            .any(|query| query.list_used_columns().contains_key(&mapping.table.id))
+    }
+
     /// A query that does not compile fails alone, and a table that cannot be replicated waits.
     ///
     /// A table keeps the id that it has in `previous`. The others get ids from `previous.next_table_id` on.
@@ -92,7 +113,12 @@ impl Mapping {
         schema.query_refusals.extend(unrestricted_queries.map(|(name, error)| (name, error.message)));
         schema.query_refusals.extend(list_legacy_refusals(&application));
         // A standby follows every stream of the schema, so an unused table gets only one.
-        for table in schema.tables.iter_mut().filter(|table| !used_ids.contains(&table.id)) {
+        let has_refusal = !application.list_refused_queries().is_empty();
+        let may_be_retained =
+            |id| has_refusal && previous.get_table(id).is_some_and(|it| it.partition_column.is_some());
+        for table in
+            schema.tables.iter_mut().filter(|table| !used_ids.contains(&table.id) && !may_be_retained(table.id))
+        {
             table.partition_column = None;
         }
         let application = Arc::new(Application::compile_each_query(Arc::new(schema), &source.queries_sql)?);
@@ -113,8 +139,10 @@ impl Mapping {
         };
         let tables: Vec<_> = used_ids.iter().map(map_table).collect::<Result<_>>()?;
         let is_filtered = tables.iter().any(|mapping| mapping.upstream.is_filtered);
+        let is_unread = |upstream: &&CatalogTable| has_refusal && tables.iter().all(|it| it.upstream.id != upstream.id);
         Ok(Self {
             application,
+            unread_tables: catalog.tables.iter().filter(is_unread).cloned().collect(),
             tables,
             named_enum_ids: catalog.list_named_enums(),
             publication: catalog
@@ -160,22 +188,27 @@ impl Mapping {
         Arc::new(Self { application: Arc::new(self.compile_application(schema)), ..Self::clone(&self) })
     }
 
-    /// While a query does not compile, its columns are unknown. So each table keeps the columns of its entry in `revisions`,
-    /// if those stay exact. Otherwise the query's repair would discard the rows that other queries read.
+    /// While a query does not compile, its tables and columns are unknown. So each table of `revisions` is kept with its
+    /// columns, if those stay exact. Otherwise the query's repair would need a copy.
     pub fn retain_stored_columns(self: Arc<Self>, revisions: &BTreeMap<TableId, Arc<TableRevision>>) -> Arc<Self> {
         if self.application.list_refused_queries().is_empty() {
             return self;
         }
-        let extend_mapping = |TableMapping { table, upstream, problem, .. }: &TableMapping| {
-            // `build` does not find every problem, so an extended mapping would hide one.
-            let revision = revisions.get(&table.id).filter(|_| problem.is_none())?;
+        let retain_table = |table: &Table, upstream: &CatalogTable| {
+            let revision = revisions.get(&table.id)?;
             let is_visible = |&index: &usize| table.columns.get(index).is_some_and(|column| !column.is_dropped);
             let columns = Vec::from_iter(revision.list_logged_columns().filter(is_visible));
             let extended = TableMapping::build(&self.application, table, upstream, self.catalog_lsn, &columns);
             revision.advance_to(&extended).is_ok().then(|| Arc::new(extended))
         };
-        let tables = self.tables.iter().map(|it| extend_mapping(it).unwrap_or_else(|| it.clone())).collect();
-        Arc::new(Self { tables, ..Self::clone(&self) })
+        let read_tables = self.tables.iter().map(|mapping| {
+            // `build` does not find every problem, so an extended mapping would hide one.
+            let extended = retain_table(&mapping.table, &mapping.upstream).filter(|_| mapping.problem.is_none());
+            extended.unwrap_or_else(|| mapping.clone())
+        });
+        let schema = self.application.get_schema();
+        let unread_tables = self.unread_tables.iter().filter_map(|it| retain_table(schema.find_table(&it.name)?, it));
+        Arc::new(Self { tables: read_tables.chain(unread_tables).collect(), ..Self::clone(&self) })
     }
 
     pub fn find_table(&self, name: &str) -> Option<&Arc<TableMapping>> {

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connection::{Connection, format_id_array, quote_identifier, quote_literal, wrap_in_path};
 use crate::definitions::{fill_template, format_name_array};
+use crate::dependencies::build_hidden_count_sql;
 use crate::error::{Result, SourceError};
 use crate::parse_tree::{UsedIds, analyze_statement, read_used_ids};
 use crate::setup::LOCK_NOT_AVAILABLE;
@@ -108,11 +109,12 @@ pub(crate) struct ShadowingCheck {
     pub untested_query_names: BTreeSet<String>,
 }
 
-/// Returns `overload_items.sql` for the queries of `applications` and their definitions.
+/// Returns `overload_items.sql` for the queries of `applications` and their definitions, and an expression that counts
+/// the deleted and uncommitted rows of those scans.
 pub(crate) async fn build_overload_items_sql(
     connection: &mut Connection,
     applications: impl Iterator<Item = &Application>,
-) -> Result<String> {
+) -> Result<(String, String)> {
     let lookups = applications.filter_map(|application| application.get_schema().definitions.lookups.as_ref());
     let words = format_name_array(BTreeSet::from_iter(lookups.flat_map(|lookups| lookups.identifiers.keys())));
     let sql = format!(
@@ -124,10 +126,18 @@ pub(crate) async fn build_overload_items_sql(
         FROM CAST({words} AS name[]) words"
     );
     let [function_names, type_names, base_type_ids]: [String; 3] = connection.query_json(&sql).await?;
-    Ok(include_str!("overload_items.sql")
-        .replace(":function_names", &quote_literal(&function_names))
-        .replace(":type_names", &quote_literal(&type_names))
-        .replace(":base_type_ids", &quote_literal(&base_type_ids)))
+    let [function_names, type_names] = [function_names, type_names].map(|names| quote_literal(&names));
+    let hidden_counts = [
+        (format!("pg_proc WHERE proname = ANY({function_names})"), "pg_proc_proname_args_nsp_index"),
+        (format!("pg_type WHERE typname = ANY({type_names})"), "pg_type_typname_nsp_index"),
+        ("pg_operator WHERE oid >= 16384".to_owned(), "pg_operator_oid_index"),
+        ("pg_cast WHERE oid >= 16384".to_owned(), "pg_cast_oid_index"),
+    ];
+    let items_sql = include_str!("overload_items.sql")
+        .replace(":function_names", &function_names)
+        .replace(":type_names", &type_names)
+        .replace(":base_type_ids", &quote_literal(&base_type_ids));
+    Ok((items_sql, hidden_counts.map(|(rows, index_name)| build_hidden_count_sql(&rows, &[index_name])).join(" + ")))
 }
 
 impl ShadowingCheck {

@@ -35,7 +35,7 @@ const SCHEMA_SQL: &str = "
 /// Each has a condition that all rows pass, which a deploy varies.
 const QUERIES: [(&str, &str); 3] = [
     ("result", "SELECT id, title FROM docs WHERE id > -1 ORDER BY id"),
-    ("reports", "SELECT id, title FROM reports WHERE id > -1 ORDER BY id"),
+    ("reports", "SELECT id, lower(title::varchar) FROM reports WHERE id > -1 ORDER BY id"),
     ("notes", "SELECT id, label(title) FROM notes WHERE id > -1 ORDER BY id"),
 ];
 
@@ -45,7 +45,7 @@ type Migration = [&'static str; 2];
 const NEW_POLICY: Migration =
     ["CREATE POLICY embargo ON docs AS RESTRICTIVE USING (id <> 2)", "DROP POLICY embargo ON docs"];
 const ROLE_ATTRIBUTE: Migration = ["ALTER ROLE reporter NOBYPASSRLS", "ALTER ROLE reporter BYPASSRLS"];
-const PRIVILEGE: Migration = ["REVOKE SELECT ON notes FROM member", "GRANT SELECT ON notes TO member"];
+const PRIVILEGE: Migration = ["REVOKE SELECT ON reports FROM member", "GRANT SELECT ON reports TO member"];
 const FUNCTION_BODY: Migration = [
     "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE sql RETURN 7",
     "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE sql RETURN 8",
@@ -54,7 +54,11 @@ const FUNCTION_BODY: Migration = [
 const COPYING_POLICY: Migration =
     ["CREATE POLICY by_a ON docs AS RESTRICTIVE USING (id <> a + 2)", "DROP POLICY by_a ON docs"];
 
-const MIGRATIONS: [Migration; 13] = [
+/// PostgreSQL runs it, and the source refuses its queries.
+const BUILT_IN_OVERLOAD_SQL: &str =
+    "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN 0; END'";
+
+const MIGRATIONS: [Migration; 14] = [
     NEW_POLICY,
     ROLE_ATTRIBUTE,
     PRIVILEGE,
@@ -65,6 +69,7 @@ const MIGRATIONS: [Migration; 13] = [
         "ALTER POLICY visible ON docs USING (id <= get_limit() AND id <> 5)",
         "ALTER POLICY visible ON docs USING (id <= get_limit())",
     ],
+    [BUILT_IN_OVERLOAD_SQL, "DROP FUNCTION public.lower(varchar)"],
     ["GRANT contractor TO member", "REVOKE contractor FROM member"],
     ["ALTER TABLE notes ENABLE ROW LEVEL SECURITY", "ALTER TABLE notes DISABLE ROW LEVEL SECURITY"],
     ["ALTER VIEW reports SET (security_invoker = on)", "ALTER VIEW reports RESET (security_invoker)"],
@@ -78,6 +83,8 @@ const MIGRATIONS: [Migration; 13] = [
 
 /// Exceeds the size of the source's batches, so that the previous commit gets a version of its own.
 const PADDING_SQL: &str = "SELECT pg_logical_emit_message(false, 'padding', repeat(' ', 2200000))";
+
+const BACKLOG_BATCH_COUNT: usize = 12;
 
 const BUSY_SOURCE_BACKEND_COUNT_SQL: &str = "SELECT count(*) FROM pg_stat_activity
     WHERE application_name LIKE 'livejoin%' AND backend_type = 'client backend' AND state <> 'idle'";
@@ -95,7 +102,7 @@ struct History {
     cluster: Cluster,
     client: Client,
     database: Database,
-    /// By the end LSN of each commit: the result of each query, unless PostgreSQL refuses it.
+    /// By the end LSN of each commit: the result of each query, unless it must be refused.
     expected_results: BTreeMap<u64, Vec<Option<Rows>>>,
     /// The migrations that have not been reverted.
     applied_migrations: Vec<Migration>,
@@ -140,7 +147,9 @@ impl History {
         let results =
             QUERIES.map(|(_, sql)| self.client.batch_execute(sql).ok().map(|()| query_rows(&mut self.client, sql)));
         self.client.batch_execute("RESET ROLE").unwrap();
-        self.expected_results.insert(lsn, results.to_vec());
+        let mut results = results.to_vec();
+        results[1].take_if(|_| self.applied_migrations.iter().any(|migration| migration[0] == BUILT_IN_OVERLOAD_SQL));
+        self.expected_results.insert(lsn, results);
     }
 
     fn commit_transaction(&mut self, sql: &str) {
@@ -166,8 +175,37 @@ impl History {
         self.client.batch_execute(PADDING_SQL).unwrap();
     }
 
-    fn spawn_deploy(&self) -> Child {
-        fs::write(self.cluster.get_path("queries.sql"), format_queries(self.expected_results.len())).unwrap();
+    /// Commits versions that take the source longer than a deploy or the copy of a table.
+    fn add_backlog(&mut self) {
+        for _ in 0..BACKLOG_BATCH_COUNT {
+            self.update_rows();
+            self.client.batch_execute(PADDING_SQL).unwrap();
+        }
+    }
+
+    /// Toggles `migration` after the snapshot of a copy that the stream has yet to reach.
+    fn toggle_during_copy(&mut self, migration: Migration) {
+        if self.applied_migrations.contains(&COPYING_POLICY) {
+            self.toggle_migration(COPYING_POLICY);
+        }
+        self.wait_for_results();
+        let copy_count = self.cluster.count_copies();
+        self.run_backlog(Recovery::Resume, |history| {
+            history.toggle_migration(COPYING_POLICY);
+            history.add_backlog();
+        });
+        // A refused query keeps the columns of its tables.
+        if self.get_newest_results().iter().all(Option::is_some) {
+            self.cluster.wait_until("a table is copied", || self.cluster.count_copies() > copy_count);
+        }
+        self.run_backlog(Recovery::Resume, |history| {
+            history.add_backlog();
+            history.toggle_migration(migration);
+        });
+    }
+
+    fn spawn_deploy(&self, queries_sql: &str) -> Child {
+        fs::write(self.cluster.get_path("queries.sql"), queries_sql).unwrap();
         let mut command = create_command(&self.cluster.get_path(""));
         command.args(["deploy", "--app=."]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
     }
@@ -190,7 +228,8 @@ impl History {
     fn run_backlog(&mut self, recovery: Recovery, commit_changes: impl FnOnce(&mut Self)) {
         println!("pausing the source before {recovery:?}");
         let source = self.pause_source();
-        let deploy = matches!(recovery, Recovery::Deploy).then(|| self.spawn_deploy());
+        let deploy = matches!(recovery, Recovery::Deploy)
+            .then(|| self.spawn_deploy(&format_queries(self.expected_results.len())));
         self.update_rows();
         self.client.batch_execute(PADDING_SQL).unwrap();
         commit_changes(self);
@@ -242,6 +281,7 @@ fn check_random_history(seed: u64, release: Release) {
             0 => history.toggle_in_backlog(Recovery::Restart, &migrations),
             1 | 2 => history.toggle_in_backlog(Recovery::Deploy, &migrations),
             3 => migrations.into_iter().for_each(|migration| history.toggle_migration(migration)),
+            4 => history.toggle_during_copy(migrations[0]),
             _ => history.toggle_in_backlog(Recovery::Resume, &migrations),
         }
         if random.random_ratio(2, 3) {
@@ -274,17 +314,41 @@ fn publish_no_version_between_a_migration_and_its_reversal_and_reset_no_subscrip
 }
 
 #[test]
-fn apply_neither_a_grant_nor_a_deploy_nor_a_copy_to_earlier_versions() {
+fn apply_a_grant_to_no_earlier_version_of_a_refused_query() {
     let mut history = History::start("postgres", Release::Current);
     history.toggle_migration(PRIVILEGE);
-    history.cluster.wait_until("the query is refused", || history.recorders[2].get_refusal().is_some());
-    history.toggle_in_backlog(Recovery::Resume, &[PRIVILEGE]);
-    history.wait_for_results();
-    history.toggle_in_backlog(Recovery::Deploy, &[FUNCTION_BODY]);
-    history.wait_for_results();
-    history.toggle_migration(COPYING_POLICY);
-    history.toggle_in_backlog(Recovery::Resume, &[FUNCTION_BODY]);
+    history.cluster.wait_until("the query is refused", || history.recorders[1].get_refusal().is_some());
+    history.run_backlog(Recovery::Resume, |history| {
+        history.add_backlog();
+        history.toggle_migration(PRIVILEGE);
+    });
     history.check_results();
+}
+
+#[test]
+fn apply_a_function_to_no_earlier_version_of_a_table_that_is_being_copied() {
+    let mut history = History::start("postgres", Release::Current);
+    history.toggle_during_copy(FUNCTION_BODY);
+    history.check_results();
+}
+
+#[test]
+fn apply_a_function_to_no_earlier_version_of_a_query_that_is_deployed_during_a_backlog() {
+    let mut history = History::start("postgres", Release::Current);
+    history.commit_transaction("CREATE FUNCTION is_public() RETURNS boolean LANGUAGE sql RETURN false");
+    let source = history.pause_source();
+    let added_sql = "-- name: added\nSELECT title FROM notes WHERE is_public();";
+    let mut deploy = history.spawn_deploy(&(format_queries(1) + added_sql));
+    history.add_backlog();
+    history.commit_transaction(
+        "UPDATE notes SET title = 'redacted'; CREATE OR REPLACE FUNCTION is_public() RETURNS boolean LANGUAGE sql RETURN true",
+    );
+    send_signal(&source, Signal::CONT);
+    let added = Recorder::start_for_query(&history.cluster, "added");
+    let expected_rows = vec![vec!["redacted".to_owned()]];
+    added.wait_for_rows(&history.cluster, &expected_rows);
+    added.check_rows(|rows| assert_eq!(*rows, expected_rows));
+    assert!(deploy.wait().unwrap().success());
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Which queries a source uses after it has started, and resumes across its deploys.
 
+use std::process::Stdio;
+
 use livejoin_runtime::ReservedPort;
 use serde_json::{Value, json};
 
@@ -9,6 +11,7 @@ use crate::cluster::{
 use crate::database::{Database, query_rows};
 use crate::recorder::{Recorder, create_subscribe_message, exchange_messages, wait_for_result_position};
 use crate::script::Script;
+use crate::snapshot_races::OpenTransaction;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);";
 
@@ -149,4 +152,39 @@ fn refuse_a_breaking_change_in_check_and_deploy_but_not_at_a_restart_of_up() {
     cluster.restart(&create_query(2), || {});
     check_release(&cluster, &database, 2);
     cluster.wait_for_log_message("the edit ends the subscriptions");
+}
+
+#[test]
+fn fail_a_deploy_whose_copy_fails_although_a_reload_starts_while_it_is_pending() {
+    let database = Database::start(&format!("{SCHEMA} ALTER TABLE items ADD sizes numeric[] DEFAULT '[0:0]={{0}}'"));
+    let cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);
+    check_release(&cluster, &database, 1);
+    let writer = OpenTransaction::start(&database, "INSERT INTO items VALUES (-1, 1)");
+    let queries_sql = format!("{};\n-- name: added\nSELECT id FROM items WHERE sizes = '{{0}}'", create_query(1));
+    write_query(&cluster.get_path(""), &queries_sql);
+    let deploy =
+        create_command(&cluster.get_path("")).args(["deploy", "--app=."]).stderr(Stdio::piped()).spawn().unwrap();
+    cluster.wait_for_log_message("waits for a transaction that writes to it");
+    database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items");
+    cluster.wait_for_log_message("forking the log for a reload");
+    writer.commit();
+    let message = String::from_utf8(deploy.wait_with_output().unwrap().stderr).unwrap();
+    assert!(message.contains("cannot read a value of column \"sizes\""), "{message}");
+    check_release(&cluster, &database, 1);
+}
+
+#[test]
+fn deploy_beside_a_table_that_cannot_be_replicated_unless_a_changed_query_reads_it() {
+    let database = Database::start(&format!("{SCHEMA} CREATE TABLE audits (id bigint PRIMARY KEY)"));
+    let format_queries =
+        |release, limit| format!("{};\n-- name: audits\nSELECT id FROM audits LIMIT {limit}", create_query(release));
+    let cluster = Cluster::start(&database.server.get_url(), &format_queries(1, 1), SMALL_CLUSTER);
+    check_release(&cluster, &database, 1);
+    database.execute("ALTER TABLE audits REPLICA IDENTITY NOTHING");
+    for (limit, is_accepted) in [(2, false), (1, true)] {
+        write_query(&cluster.get_path(""), &format_queries(2, limit));
+        let output = create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap();
+        assert_eq!(output.status.success(), is_accepted, "{output:?}");
+    }
+    check_release(&cluster, &database, 2);
 }

@@ -71,7 +71,7 @@ impl Script {
         assert_eq!(self.cluster.count_copies(), copy_count, "{sql}");
     }
 
-    /// Commits `statements` as one transaction each, which must lead to a copy of a table and a reset, but to no reload.
+    /// Commits `statements` as one transaction each, which must lead to a copy of a table, but to no reload.
     #[track_caller]
     pub fn check_copied(&mut self, statements: &[&str]) {
         self.check_copied_after(|script| statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap());
@@ -80,11 +80,12 @@ impl Script {
     /// As `check_copied`. `commit_changes` returns the end LSN of its last commit.
     #[track_caller]
     pub fn check_copied_after(&mut self, commit_changes: impl FnOnce(&mut Self) -> u64) {
-        let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
+        let count_switches = |cluster: &Cluster| cluster.read_file("up.log").matches("switching to the copy").count();
+        let (timeline, switch_count) = (self.cluster.get_timeline(), count_switches(&self.cluster));
         let copy_count = self.cluster.count_copies();
         let lsn = commit_changes(self);
         self.cluster.wait_until("a table is copied", || self.cluster.count_copies() > copy_count);
-        self.cluster.wait_until("a reset arrives", || self.recorder.get_reset_count() > reset_count);
+        self.cluster.wait_until("the copy is live", || count_switches(&self.cluster) > switch_count);
         self.wait_until_settled(lsn);
         assert_eq!(self.cluster.get_timeline(), timeline);
     }

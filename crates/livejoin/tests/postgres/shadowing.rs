@@ -103,11 +103,23 @@ fn deliver_no_commit_after_a_new_overload() {
 
 #[test]
 fn deliver_no_commit_after_a_new_overload_while_a_table_of_the_query_is_locked() {
+    check_overload_beside_lock(|_, commit_overload| commit_overload());
+}
+
+#[test]
+fn deliver_no_commit_after_an_overload_that_is_new_to_a_restarted_source_while_a_table_is_locked() {
+    check_overload_beside_lock(|cluster, commit_overload| cluster.kill_source(commit_overload));
+}
+
+/// `run_commit` calls the function that it gets.
+fn check_overload_beside_lock(run_commit: impl FnOnce(&Cluster, &dyn Fn())) {
     let query_sql = "SELECT lower(name) FROM items LEFT JOIN notes USING (team_id)";
     let script = Script::start(OVERLOAD_SCHEMA_SQL, query_sql, &["--primary-arg=--migration-timeout=0s"]);
     script.recorder.expect_refusal();
     let lock_holder = OpenTransaction::start(&script.database, "LOCK notes");
-    script.database.execute(&format!("{OVERLOAD_SQL}; INSERT INTO items VALUES (1, 1)"));
+    run_commit(&script.cluster, &|| {
+        script.database.execute(&format!("{OVERLOAD_SQL}; INSERT INTO items VALUES (1, 1)"))
+    });
     let lsn = query_flush_lsn(&mut script.database.server.connect());
     script.cluster.wait_until("the log has the row", || script.cluster.wait_for_status("").version.position >= lsn);
     lock_holder.commit();

@@ -402,6 +402,7 @@ fn follow_an_update_of_no_input_of_a_generated_column_after_a_restart() {
     send_signal(&source, Signal::KILL);
     let lsn = script.commit_transaction("UPDATE items SET team_id = 2");
     script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert_eq!(script.recorder.get_reset_count(), 0);
     assert!(script.cluster.count_copies() == 1, "N91: an update of no input copies the table after a restart");
 }
 

@@ -362,3 +362,18 @@ fn fail_a_view_of_a_row_above_the_frame_limit_until_the_row_shrinks() {
     wait_for_result_position(&cluster, query_flush_lsn(&mut client));
     assert_eq!(run_query(&cluster, &mut client, "tested"), Ok(query_rows(&mut client, &query_sql)));
 }
+
+#[test]
+#[should_panic(expected = "H23: an unreadable value in a lookup column delays every query of its table")]
+fn deliver_a_query_that_reads_no_lookup_column_with_an_unreadable_value() {
+    const QUERY: &str = "SELECT id FROM items ORDER BY id";
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, sizes numeric[])");
+    let queries_sql = format!("{QUERY};\n-- name: by_sizes\nSELECT id FROM items WHERE sizes = '{{0}}'");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, QUERY);
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1, '[0:0]={0}')");
+    assert!(
+        script.is_delivered_without_waiting(lsn),
+        "H23: an unreadable value in a lookup column delays every query of its table"
+    );
+}

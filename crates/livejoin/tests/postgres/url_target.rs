@@ -68,7 +68,7 @@ fn reload_after_the_search_path_of_the_role_has_changed() {
     let recorder = Recorder::start(&cluster);
     database.execute("INSERT INTO other.items VALUES (2, 1); ALTER ROLE postgres SET search_path = other");
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
-    assert!(recorder.get_reset_count() > 0);
+    assert_eq!((cluster.count_copies(), recorder.get_reset_count()), (2, 0));
 }
 
 #[test]

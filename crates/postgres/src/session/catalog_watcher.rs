@@ -25,7 +25,7 @@ use crate::settings::UpstreamSettings;
 use crate::setup::LOCK_NOT_AVAILABLE;
 use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Sources};
-use crate::tables::{CatalogCheck, OBSERVATION_INTERVAL_MAX};
+use crate::tables::{CatalogCheck, CatalogEvidence, OBSERVATION_INTERVAL_MAX};
 
 /// The guard does not watch a table that is missing, or a privilege. So while a query or a table has an error, the
 /// catalog is read periodically: at most once per this interval, and for at most one part in this many of the time.
@@ -44,8 +44,6 @@ const OBSERVATION_GAP_SQL: &str = "SELECT json_build_object('lsn', pg_current_wa
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
     shadowing: ShadowingCheck,
-    /// Whether the overloads have changed since every query was last tested for them.
-    has_untested_overloads: bool,
     /// The start of the newest check.
     checked_at: Option<Instant>,
     /// When to read the catalog although the guard reports no change.
@@ -70,7 +68,6 @@ impl CatalogWatcher {
         Self {
             guard,
             shadowing: ShadowingCheck::default(),
-            has_untested_overloads: false,
             checked_at: None,
             read_at,
             is_blocked: false,
@@ -120,9 +117,6 @@ impl CatalogWatcher {
         if self.is_blocked {
             self.guard.mark_changed_objects(connection, &mut check).await?;
         }
-        if self.has_untested_overloads {
-            check.untested_query_names.clone_from(&self.shadowing.untested_query_names);
-        }
         Ok(check)
     }
 
@@ -162,8 +156,6 @@ impl CatalogWatcher {
             return Ok(());
         }
         let (sources, guard) = result?;
-        self.has_untested_overloads |= !guard.has_same_overloads(&self.guard);
-        self.has_untested_overloads &= !self.shadowing.untested_query_names.is_empty();
         self.read_at = sources.has_error().then_some(retry_at);
         self.settings.send_replace(sources.current.settings.clone());
         let needed_ids = list_needed_relation_ids(&sources);
@@ -179,7 +171,11 @@ impl CatalogWatcher {
         }
         // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that, and after a
         // change of the overloads every table would.
-        if is_refusal_delayed && has_new_refusal && sources.target.is_none() && guard.has_same_overloads(&self.guard) {
+        if is_refusal_delayed
+            && has_new_refusal
+            && sources.target.is_none()
+            && guard.get_overload_revision() == self.guard.get_overload_revision()
+        {
             self.is_blocked = true;
             return Ok(());
         }
@@ -220,7 +216,11 @@ pub(super) async fn compile_sources(
         connection.execute("SAVEPOINT target").await?;
         // A deploy resolves every table name again.
         let unbound_schema = Schema { names: None, ..previous.clone() };
-        let result = read_mapping(connection, config, source, &unbound_schema, true, known_expressions).await;
+        let result = read_mapping(connection, config, source, &unbound_schema, false, known_expressions).await;
+        let result = result.and_then(|mapping| match mapping.lacks_locked_expression() {
+            true => Ok(mapping),
+            false => mapping.check_deployable(source, &current).map(|()| mapping),
+        });
         target = Some((*id, separate_refusal(result)?));
         connection.execute("ROLLBACK TO target").await?;
     }
@@ -249,8 +249,12 @@ pub(super) async fn compile_sources(
     let kept_refusals = previous.query_refusals.clone().into_iter();
     report.refusals.extend(kept_refusals.filter(|(name, _)| report.locked_query_names.contains(name)));
     has_met_lock |= !report.locked_query_names.is_empty();
-    let (current, dependency_revisions) = (current.refuse_queries(report.refusals), guard.list_dependency_revisions());
-    Ok((CompiledSources { current, target, dependency_revisions, has_met_lock }, guard))
+    let evidence = CatalogEvidence {
+        dependency_revisions: guard.list_dependency_revisions(),
+        overload_revision: guard.get_overload_revision().to_owned(),
+        untested_query_names: shadowing.untested_query_names.clone(),
+    };
+    Ok((CompiledSources { current: current.refuse_queries(report.refusals), target, evidence, has_met_lock }, guard))
 }
 
 /// Separates the errors of the files, which fail a deploy, from those of the connection, which end the session.

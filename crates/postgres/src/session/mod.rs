@@ -44,6 +44,7 @@ use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables, read_slot};
 use crate::shadowing::ShadowingCheck;
 use crate::source::{CompiledSources, Source, WalProof};
+use crate::tables::CatalogEvidence;
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -88,6 +89,8 @@ struct Retry {
     shadowing: ShadowingCheck,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
+    /// Whether the last snapshot failed with an error that the same queries would cause again.
+    is_snapshot_refused: bool,
     /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
     connection_shortage_count: u32,
 }
@@ -105,6 +108,11 @@ async fn repeat_sessions(handle: &SourceHandle, config: &SessionConfig) -> Resul
             _ => tracing::warn!("reconnecting to PostgreSQL: {message}"),
         }
         retry.connection_shortage_count += u32::from(was_streaming && message.contains(TOO_MANY_CONNECTIONS));
+        let is_refusal = match &error {
+            SourceError::Server(error) => error.is_recoverable(),
+            error => matches!(error, SourceError::Setup(_)),
+        };
+        retry.is_snapshot_refused = is_refusal && retry.snapshot_started_at.is_some();
         if let SourceError::Reload(reload) = error {
             retry.reload = Some(reload);
         }
@@ -242,28 +250,25 @@ async fn replicate_tables(
             reload.surviving_lsn =
                 reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
             let mut mapping = compiled.current;
-            let mut unpublished_ids = BTreeSet::new();
-            if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
+            let mut unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await;
+            // An adopted deploy can no longer fail, so it waits for the stream unless the deployed queries cannot be loaded.
+            if (sources.is_first_deploy || unpublished_ids.is_err() || retry.is_snapshot_refused)
+                && let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && publish_tables(&mut session.control, &target, &config.slot_name).await.is_ok()
                 && let application = target.application.clone()
                 && handle.call(move |ingest| ingest.adopt_deploy(id, &application)).await?
             {
-                mapping = target;
-                sources.current = source;
-            } else {
-                unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await?;
+                (mapping, sources.current, unpublished_ids) = (target, source, Ok(BTreeSet::new()));
             }
+            let unpublished_ids = unpublished_ids?;
             session.start_reload(reload, wal_proof).await?;
             retry.reload = None;
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
                 session.load_snapshot(&sources, &mapping, unpublished_ids, server, slot.is_some(), started_at).await?;
-            let dependency_revisions = guard.list_dependency_revisions();
-            (
-                CompiledSources { current, target: None, dependency_revisions, has_met_lock: compiled.has_met_lock },
-                guard,
-                None,
-            )
+            let evidence =
+                CatalogEvidence { dependency_revisions: guard.list_dependency_revisions(), ..compiled.evidence };
+            (CompiledSources { current, target: None, evidence, has_met_lock: compiled.has_met_lock }, guard, None)
         }
     };
     session.enable_slot_failover().await?;

@@ -25,7 +25,7 @@ use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::definitions::fill_template;
-use crate::dependencies::{DependencyStates, WatchedDependencies};
+use crate::dependencies::{DependencyStates, OVERLOADS_DEPENDENCY_ID, WatchedDependencies};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
@@ -61,7 +61,7 @@ pub(super) struct SchemaGuard {
     table_ids: BTreeMap<u32, BTreeSet<u32>>,
     dependencies: WatchedDependencies,
     /// The newest result of `hidden_rows.sql`.
-    hidden_rows_json: Option<String>,
+    hidden_rows: Option<DependencyStates>,
     /// Those results that have differed from their predecessor, until they are taken.
     hidden_row_updates: Vec<DependencyStates>,
     fingerprint_sql: String,
@@ -124,10 +124,12 @@ impl SchemaGuard {
         let dependencies = WatchedDependencies::new(mappings);
         let relation_ids = format_id_array(relation_ids.into_iter());
         let applications = mappings.iter().map(|mapping| &*mapping.application);
+        let (overload_items_sql, hidden_overload_count_sql) =
+            build_overload_items_sql(connection, applications).await?;
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
             .replace(":relation_ids", &relation_ids)
             .replace(":substitute_ids", &format_id_array(mappings.iter().flat_map(|it| list_substitute_ids(it))))
-            .replace(":overload_items", &build_overload_items_sql(connection, applications).await?)
+            .replace(":overload_items", &overload_items_sql)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()))
             .replace(":definition_items", &dependencies.build_items_sql(connection).await?);
         let fingerprint_sql = include_str!("fingerprint.sql")
@@ -135,8 +137,11 @@ impl SchemaGuard {
             .replace(":full_xid", include_str!("full_xid.sql"))
             .replace(":table_states", &reverts.build_summary_sql())
             .replace(":role_settings", &build_role_settings_sql());
-        let values =
-            [(":hidden_rows", dependencies.build_hidden_rows_sql()), (":fingerprint_items", items_sql.clone())];
+        let values = [
+            (":hidden_overload_count", hidden_overload_count_sql),
+            (":hidden_rows", dependencies.build_hidden_rows_sql()),
+            (":fingerprint_items", items_sql.clone()),
+        ];
         let fingerprint_sql = fill_template(&fingerprint_sql, &values);
         let object_hashes_sql = format!(
             "SELECT coalesce(json_object_agg(object_id, hash), '{{}}') FROM (
@@ -146,7 +151,7 @@ impl SchemaGuard {
         Ok(Self {
             table_ids,
             dependencies,
-            hidden_rows_json: None,
+            hidden_rows: None,
             hidden_row_updates: Vec::new(),
             fingerprint: connection.query_text(&fingerprint_sql).await?,
             fingerprint_sql,
@@ -175,8 +180,8 @@ impl SchemaGuard {
         std::mem::take(&mut self.hidden_row_updates)
     }
 
-    pub fn has_same_overloads(&self, other: &Self) -> bool {
-        self.object_hashes.get(&OVERLOADS_OBJECT_ID) == other.object_hashes.get(&OVERLOADS_OBJECT_ID)
+    pub fn get_overload_revision(&self) -> &str {
+        self.object_hashes.get(&OVERLOADS_OBJECT_ID).map_or("", String::as_str)
     }
 
     /// Must precede the checks on the same connection.
@@ -268,14 +273,15 @@ impl SchemaGuard {
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{INDEX_SCAN_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
-        let duration_us = get_text(&result, 0, 6)?.parse().unwrap_or_default();
+        let duration_us = get_text(&result, 0, 7)?.parse().unwrap_or_default();
         self.budget.record_check(Duration::from_micros(duration_us), Instant::now());
-        let hidden_rows_json = get_text(&result, 0, 5)?;
-        if self.hidden_rows_json.as_ref() != Some(&hidden_rows_json) {
-            let texts: BTreeMap<u32, String> =
-                serde_json::from_str(&hidden_rows_json).map_err(|error| SourceError::Response(error.to_string()))?;
-            self.hidden_row_updates.push(self.dependencies.select_states(texts));
-            self.hidden_rows_json = Some(hidden_rows_json);
+        let texts: BTreeMap<u32, String> = serde_json::from_str(&get_text(&result, 0, 5)?)
+            .map_err(|error| SourceError::Response(error.to_string()))?;
+        let mut hidden_rows = self.dependencies.select_states(texts);
+        hidden_rows.extend(result.get_value(0, 6).map(|count| (OVERLOADS_DEPENDENCY_ID, count)));
+        if self.hidden_rows.as_ref() != Some(&hidden_rows) {
+            self.hidden_row_updates.push(hidden_rows.clone());
+            self.hidden_rows = Some(hidden_rows);
         }
         let states_hash = get_text(&result, 0, 2)?;
         if states_hash != self.checked_states_hash {

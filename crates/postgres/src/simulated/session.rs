@@ -13,7 +13,6 @@ use super::copies::{Backfills, TableCopy};
 use super::{ServerConnection, ServerState, SessionEvent};
 use crate::catalog::Catalog;
 use crate::decoder::{Event, Proof};
-use crate::dependencies::DependencyStates;
 use crate::error::{Reload, Result, SourceError};
 use crate::event_reader::EventReader;
 use crate::mapping::Mapping;
@@ -21,7 +20,7 @@ use crate::session::TableStates;
 use crate::session::continuity::{UpstreamObservation, check_continuity};
 use crate::setup::SlotName;
 use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources, StagedRows, WalProof};
-use crate::tables::CatalogCheck;
+use crate::tables::{CatalogCheck, CatalogEvidence};
 
 #[derive(Default)]
 enum Phase {
@@ -88,7 +87,7 @@ fn create_error(message: &str) -> SourceError {
 
 /// The modeled catalog has no definitions and no locks.
 fn create_compiled_sources(current: Arc<Mapping>) -> CompiledSources {
-    CompiledSources { current, target: None, dependency_revisions: DependencyStates::new(), has_met_lock: false }
+    CompiledSources { current, target: None, evidence: CatalogEvidence::default(), has_met_lock: false }
 }
 
 fn get_slot_name() -> SlotName {

@@ -351,7 +351,7 @@ impl Ingest<'_> {
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
     pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
         self.active.get_snapshot_mut().catalog_position = Some(WalPosition { timeline: server.timeline, lsn: 0 });
-        let (mappings, dependency_revisions) = self.accept_sources(sources);
+        let (mappings, evidence) = self.accept_sources(sources);
         let snapshot = self.active.get_snapshot_mut();
         if snapshot.publication_id.is_none() {
             snapshot.publication_id = mappings.current.publication.as_ref().map(|publication| publication.id);
@@ -365,7 +365,7 @@ impl Ingest<'_> {
         let history = self.active.get_snapshot_mut().definition_history.clone();
         let (revisions, bytes_max) = (&self.active.origin.revisions, self.config.transaction_bytes_max);
         let mut tables = Tables::new(self.replica, mappings.clone(), revisions, history, bytes_max);
-        tables.observe_catalog(self.replica, mappings, dependency_revisions);
+        tables.observe_catalog(self.replica, mappings, evidence);
         self.active.stream = Some(Stream {
             proof,
             tables,

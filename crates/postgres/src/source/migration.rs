@@ -13,7 +13,7 @@ use crate::dependencies::DependencyStates;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::setup::LOCKED_TABLE_MESSAGE;
-use crate::tables::{CopiedRow, CopySnapshot, Mappings, ObservationGap};
+use crate::tables::{CatalogEvidence, CopiedRow, CopySnapshot, Mappings, ObservationGap};
 
 /// The session pauses a copy while the log lacks this many of its rows.
 const PENDING_ROW_COUNT_MAX: usize = 50_000;
@@ -26,8 +26,7 @@ const STREAM_LAG_BYTES_MAX: u64 = 64 << 20;
 pub(crate) struct CompiledSources {
     pub current: Arc<Mapping>,
     pub target: Option<(DeployId, Result<Arc<Mapping>, String>)>,
-    /// Of the visible catalog rows of each dependency of `current` and `target`.
-    pub dependency_revisions: DependencyStates,
+    pub evidence: CatalogEvidence,
     /// Whether a lock hid a generation expression, or kept a query from being tested for overloads. `target` may then be
     /// missing.
     pub has_met_lock: bool,
@@ -78,14 +77,14 @@ impl Ingest<'_> {
     }
 
     /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile or is not admitted.
-    pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> (Mappings, DependencyStates) {
+    pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> (Mappings, CatalogEvidence) {
         self.active.get_snapshot_mut().advance_catalog_position(sources.current.catalog_lsn);
         let deployment = &mut self.active.deployment;
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
         let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
         let target = target.filter(|it| deployment.admit_target(&it.application, self.replica.get_application()));
-        (Mappings { current: sources.current, target }, sources.dependency_revisions)
+        (Mappings { current: sources.current, target }, sources.evidence)
     }
 
     /// Continues the stream with a newer catalog or other files. Must precede the messages that the catalog covers.
@@ -93,10 +92,10 @@ impl Ingest<'_> {
     /// With `is_refusal_delayed`, a deployed query that no longer compiles waits instead of failing.
     pub fn set_sources(&mut self, sources: CompiledSources, is_refusal_delayed: bool) -> Result<(), Reload> {
         self.active.get_snapshot_mut().check_publication(&sources.current)?;
-        let (mappings, dependency_revisions) = self.accept_sources(sources);
+        let (mappings, evidence) = self.accept_sources(sources);
         let tables = &mut self.active.get_stream_mut().tables;
         tables.is_refusal_delayed = is_refusal_delayed;
-        tables.observe_catalog(self.replica, mappings, dependency_revisions);
+        tables.observe_catalog(self.replica, mappings, evidence);
         Ok(())
     }
 

@@ -76,20 +76,19 @@ impl Ingest<'_> {
         }
         required.retain(|route, _| route.list_tables().all(|id| self.get_tables().is_routable(id)));
         let mut previous = Schema::clone(self.replica.get_router().get_schema());
-        let routings = previous.routings.iter().filter_map(|routing| self.carry_routing(routing, &previous, &schema));
+        let routings = previous.routings.iter().filter_map(|routing| self.carry_routing(routing, &schema));
         previous.routings = routings.filter(|routing| required.contains_key(&routing.route)).collect();
         self.add_routings(&mut schema, &required, &previous, position);
         schema
     }
 
-    /// Returns `routing` with the table ids of `schema`, if those tables have the same rows as in `previous`.
-    fn carry_routing(&self, routing: &Routing, previous: &Schema, schema: &Schema) -> Option<Routing> {
+    /// Returns `routing` with the table ids of `schema`, if those tables have the same rows as its own.
+    fn carry_routing(&self, routing: &Routing, schema: &Schema) -> Option<Routing> {
         let find_successor = |id: TableId| {
             if schema.tables.iter().any(|table| table.id == id) {
                 return Some(id);
             }
-            let original_id = previous.get_table(id)?.original_id.unwrap_or(id);
-            let successor = schema.tables.iter().find(|table| table.original_id == Some(original_id))?.id;
+            let successor = self.get_tables().find_successor_id(id).filter(|&id| schema.get_table(id).is_some())?;
             let is_staged = [id, successor].into_iter().any(|id| self.replica.get_router().is_table_deferred(id));
             (!is_staged).then_some(successor)
         };

@@ -67,6 +67,8 @@ pub(super) struct TableCopy {
     pub is_live: bool,
     /// See `Table::original_id`.
     pub original_id: Option<TableId>,
+    /// The copy that it has replaced, if that had the same rows.
+    pub predecessor_id: Option<TableId>,
     pub mapping: Arc<TableMapping>,
     pub revision: Arc<TableRevision>,
     unconfirmed_partitions: UnconfirmedPartitions,
@@ -102,6 +104,7 @@ impl TableCopy {
             id,
             is_live: true,
             original_id: None,
+            predecessor_id: None,
             mapping,
             revision: Arc::new(revision),
             unconfirmed_partitions: UnconfirmedPartitions::default(),

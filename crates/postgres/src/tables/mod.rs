@@ -32,7 +32,8 @@ pub(crate) use self::copy::CopiedRow;
 use self::copy::{TableCopy, prefetch_changes};
 use self::query_waits::QueryWaits;
 pub(crate) use self::query_waits::{
-    DefinitionHistory, OBSERVATION_INTERVAL_MAX, ObservationGap, UNPROVEN_REASON, WaitReasons, add_query_waits,
+    CatalogEvidence, DefinitionHistory, OBSERVATION_INTERVAL_MAX, ObservationGap, UNPROVEN_REASON, WaitReasons,
+    add_query_waits,
 };
 pub(crate) use self::switch::TableIds;
 use crate::decoder::{Change, Commit, TransactionId};
@@ -60,8 +61,6 @@ pub(crate) struct CatalogCheck {
     pub altered_table_ids: BTreeSet<u32>,
     /// The same for the dependencies of the queries.
     pub altered_dependency_ids: BTreeSet<DependencyId>,
-    /// The queries that a lock has kept from being tested for overloads.
-    pub untested_query_names: BTreeSet<String>,
     /// The transactions that commit in the batch, and whose delivered changes include rolled-back ones.
     pub unreported_rollback_xids: BTreeSet<u32>,
     /// Those, and the transactions that may have such changes at another commit of the batch.
@@ -242,14 +241,9 @@ impl Tables {
         }
     }
 
-    /// Continues with a newer catalog, in which the queries' dependencies have `dependency_revisions`.
-    pub fn observe_catalog(
-        &mut self,
-        replica: &mut WriterReplica,
-        mappings: Mappings,
-        dependency_revisions: DependencyStates,
-    ) {
-        self.query_waits.observe_catalog(&mappings, dependency_revisions);
+    /// Continues with a newer catalog or other applications.
+    pub fn observe_catalog(&mut self, replica: &mut WriterReplica, mappings: Mappings, evidence: CatalogEvidence) {
+        self.query_waits.observe_catalog(&mappings, evidence);
         self.set_mappings(replica, mappings);
     }
 
@@ -297,8 +291,7 @@ impl Tables {
 
     pub fn apply_check(&mut self, replica: &mut WriterReplica, check: CatalogCheck) {
         self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids
-            || check.altered_dependency_ids != self.check.altered_dependency_ids
-            || check.untested_query_names != self.check.untested_query_names;
+            || check.altered_dependency_ids != self.check.altered_dependency_ids;
         self.transactions.committed_xids.retain(|&xid| !check.snapshot.has_ended(xid));
         for &xid in &check.ineffective_xids {
             self.abort_transaction(replica, TransactionId { xid, subtransaction_xid: xid });

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CatalogCheck, Mappings};
 use crate::decoder::Commit;
-use crate::dependencies::{DependencyId, DependencyStates, compute_dependency_id};
+use crate::dependencies::{DependencyId, DependencyStates, OVERLOADS_DEPENDENCY_ID, compute_dependency_id};
 
 /// The first cluster version whose gateways read `Schema::waiting_queries`.
 const QUERY_WAIT_CLUSTER_VERSION: u8 = 13;
@@ -26,6 +26,17 @@ pub(crate) const UNPROVEN_REASON: &str = "a view, function, policy or privilege 
 /// Why each query waits, by its name.
 pub(crate) type WaitReasons = BTreeMap<String, &'static str>;
 
+/// What one observation shows besides the definitions themselves.
+#[derive(Default)]
+pub(crate) struct CatalogEvidence {
+    /// Of the visible catalog rows of each dependency.
+    pub dependency_revisions: DependencyStates,
+    /// Of the rows of `overload_items.sql`.
+    pub overload_revision: String,
+    /// The deployed queries that a lock has kept from being tested for overloads.
+    pub untested_query_names: BTreeSet<String>,
+}
+
 /// The part of `QueryWaits` that the checkpoint stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DefinitionHistory {
@@ -33,6 +44,12 @@ pub(crate) struct DefinitionHistory {
     revisions: DependencyStates,
     /// The result of `hidden_rows.sql` at the newest observation.
     hidden_rows: DependencyStates,
+    /// Of the newest observation.
+    #[serde(default)]
+    overload_revision: String,
+    /// The queries that have not been tested for overloads since those, or the queries' definitions, changed.
+    #[serde(default)]
+    untested_query_names: BTreeSet<String>,
     /// By the name of a query: the LSN from which its definitions are proven, until the log has reached that.
     valid_from_lsns: BTreeMap<String, u64>,
 }
@@ -63,7 +80,11 @@ fn list_fingerprints(application: &Application) -> BTreeSet<u64> {
 }
 
 fn has_dependency(query: &Query, is_selected: impl Fn(DependencyId) -> bool) -> bool {
-    query.list_dependencies().map(compute_dependency_id).any(is_selected)
+    query.list_dependencies().map(compute_dependency_id).chain([OVERLOADS_DEPENDENCY_ID]).any(is_selected)
+}
+
+fn has_name(query: &Query, names: &BTreeSet<String>) -> bool {
+    [query].into_iter().chain(query.guard.as_deref()).any(|query| names.contains(&query.name))
 }
 
 impl QueryWaits {
@@ -109,22 +130,34 @@ impl QueryWaits {
         has_delayed
     }
 
-    /// Takes the observation from which `mappings` were compiled, and the `revisions` of their dependencies.
-    pub fn observe_catalog(&mut self, mappings: &Mappings, revisions: DependencyStates) {
-        let old_revisions = std::mem::replace(&mut self.history.revisions, revisions.clone());
-        self.is_history_updated |= revisions != old_revisions;
+    /// Takes the observation from which `mappings` were compiled.
+    pub fn observe_catalog(&mut self, mappings: &Mappings, evidence: CatalogEvidence) {
+        let old_history = self.history.clone();
         let application = &mappings.current.application;
         let old_fingerprints = std::mem::replace(&mut self.fingerprints, list_fingerprints(application));
         let target_fingerprints = mappings.target.as_ref().map(|target| list_fingerprints(&target.application));
         let old_target_fingerprints =
             std::mem::replace(&mut self.target_fingerprints, target_fingerprints.unwrap_or_default());
-        let lsn = mappings.get_newest().catalog_lsn.max(mappings.current.catalog_lsn);
-        self.delay_queries(mappings, lsn, |query| {
+        let has_changed = |query: &Query| {
             let is_current = application.get_query_by_fingerprint(query.fingerprint).is_some();
             let known_fingerprints = if is_current { &old_fingerprints } else { &old_target_fingerprints };
             !known_fingerprints.contains(&query.fingerprint)
-                || has_dependency(query, |id| revisions.get(&id) != old_revisions.get(&id))
+                || has_dependency(query, |id| evidence.dependency_revisions.get(&id) != old_history.revisions.get(&id))
+        };
+        // A query keeps the result of its last test while nothing changes.
+        let mut untested_names = evidence.untested_query_names;
+        untested_names.retain(|name| {
+            evidence.overload_revision != old_history.overload_revision
+                || old_history.untested_query_names.contains(name)
+                || application.get_query(name).is_ok_and(|query| has_changed(query))
         });
+        let tested_names = &old_history.untested_query_names - &untested_names;
+        let lsn = mappings.get_newest().catalog_lsn.max(mappings.current.catalog_lsn);
+        self.delay_queries(mappings, lsn, |query| has_changed(query) || has_name(query, &tested_names));
+        self.history.revisions = evidence.dependency_revisions;
+        self.history.overload_revision = evidence.overload_revision;
+        self.history.untested_query_names = untested_names;
+        self.is_history_updated |= self.history != old_history;
     }
 
     /// Takes the result of `hidden_rows.sql`, which was read before `lsn`. Returns whether a deployed query has to wait.
@@ -168,13 +201,12 @@ impl QueryWaits {
     /// `application` is that of the current mapping.
     pub fn list_wait_reasons(&self, application: &Application, check: &CatalogCheck) -> WaitReasons {
         let find_reason = |query: &Query| {
-            let mut names = [query].into_iter().chain(query.guard.as_deref()).map(|query| &query.name);
             if self.history.valid_from_lsns.contains_key(&query.name) {
                 Some(UNPROVEN_REASON)
             } else if has_dependency(query, |id| check.altered_dependency_ids.contains(&id)) {
                 Some("a migration is changing a view, function, policy or privilege")
             } else {
-                let is_untested = names.any(|name| check.untested_query_names.contains(name));
+                let is_untested = has_name(query, &self.history.untested_query_names);
                 is_untested.then_some("a lock keeps it from being tested for overloads")
             }
         };

@@ -22,6 +22,12 @@ pub(crate) trait TableIds {
     fn allocate_id(&mut self) -> TableId;
 }
 
+/// A table whose rows were discarded keeps this id, and its queries their fingerprints unless a column that they read has
+/// another type. The checksum of each resume then decides between a difference and a reset.
+fn find_original_id(schema: &Schema, name: &str) -> Option<TableId> {
+    schema.find_table(name).map(|table| table.original_id.unwrap_or(table.id))
+}
+
 impl Tables {
     /// Returns why the live copy of the table of `mapping` cannot serve it.
     pub(super) fn find_copy_cause(&self, mapping: &TableMapping) -> Option<String> {
@@ -78,21 +84,17 @@ impl Tables {
         self.mappings.current.find_table(name).is_some() && self.find_copy(name, true).is_none()
     }
 
-    /// Returns whether a query that the pending deploy adds or changes, or its guard, reads the table of `mapping`, which is
-    /// one of that deploy's.
+    /// `mapping` is one of the pending deploy's.
     fn is_read_by_new_query(&self, mapping: &TableMapping) -> bool {
-        let queries = self.mappings.get_newest().application.list_queries().iter();
-        queries
-            .filter(|query| self.mappings.current.application.get_query_by_fingerprint(query.fingerprint).is_none())
-            .flat_map(|query| [query].into_iter().chain(&query.guard))
-            .any(|query| query.list_used_columns().contains_key(&mapping.table.id))
+        self.mappings.get_newest().is_read_by_new_query(mapping, &self.mappings.current)
     }
 
     /// Returns whether the pending deploy leaves the table of `mapping` waiting: it cannot be copied, and only deployed
     /// queries read it, which wait already.
     fn is_left_waiting(&self, mapping: &TableMapping) -> bool {
         let name = &mapping.table.name;
-        self.uncopyable_names.contains(name) && self.is_awaited(name) && !self.is_read_by_new_query(mapping)
+        let is_uncopyable = self.uncopyable_names.contains(name) || mapping.problem.is_some();
+        is_uncopyable && self.is_awaited(name) && !self.is_read_by_new_query(mapping)
     }
 
     /// Shows `error` as the reason for which the table of `mapping` waits.
@@ -176,6 +178,11 @@ impl Tables {
         Some(self.mappings.target.as_ref()?.application.get_schema().partition_count)
     }
 
+    /// Returns the live copy that has replaced the copy `id` while both had the same rows.
+    pub fn find_successor_id(&self, id: TableId) -> Option<TableId> {
+        self.copies.iter().find(|copy| copy.predecessor_id == Some(id)).map(|copy| copy.id)
+    }
+
     pub fn request_deploy(&mut self) {
         self.is_deploy_due = true;
     }
@@ -235,7 +242,11 @@ impl Tables {
             let exact_copy = self
                 .find_live_copy_of_relation(&copy.mapping)
                 .filter(|live| !live.revision.may_omit_value_of(&copy.revision));
-            let original_id = exact_copy.map(|live| live.original_id.unwrap_or(live.id));
+            let predecessor_id = exact_copy.map(|live| live.id);
+            let original_id = match self.find_copy(&name, true) {
+                Some(_) => exact_copy.map(|live| live.original_id.unwrap_or(live.id)),
+                None => replica.get_application().and_then(|it| find_original_id(it.get_schema(), &name)),
+            };
             // The staged copy's snapshot may precede the catalog for which the live one waits.
             let change_lsn = self.find_copy(&name, true).and_then(|live| live.revision.collation_change_lsn);
             self.remove_copies(replica, |_, copy| copy.is_live && copy.get_name() == name);
@@ -243,7 +254,7 @@ impl Tables {
             self.uncopyable_names.remove(&name);
             let copy = self.copies.iter_mut().find(|copy| copy.id == id).expect("the staged copy is kept");
             copy.is_live = true;
-            copy.original_id = original_id;
+            (copy.original_id, copy.predecessor_id) = (original_id, predecessor_id);
             if change_lsn > copy.revision.collation_change_lsn {
                 Arc::make_mut(&mut copy.revision).collation_change_lsn = change_lsn;
             }
@@ -266,7 +277,8 @@ impl Tables {
             // A table without a copy is empty, so that engines never read old rows under new types.
             let empty_id = deployed_schema.find_table(&table.name).map(|it| it.id).filter(|&id| !ids.is_stored(id));
             table.id = copy.map(|copy| copy.id).or(empty_id).unwrap_or_else(|| ids.allocate_id());
-            table.original_id = copy.and_then(|copy| copy.original_id);
+            let kept_id = find_original_id(deployed_schema, &table.name).filter(|&id| id != table.id);
+            table.original_id = copy.map_or(kept_id, |copy| copy.original_id);
             table.set_unreadable_columns(copy.map(|it| it.revision.list_unreadable_columns()).unwrap_or_default());
             table.wait_reason = self.find_wait_reason(&table.name).map(str::to_owned);
             for (&index, column) in copy.iter().flat_map(|copy| &copy.revision.columns) {
