@@ -69,6 +69,9 @@ pub struct FunctionDefinition {
     pub search_path: Option<String>,
     /// The roles that lack `EXECUTE`.
     pub denied_roles: Vec<String>,
+    /// The roles that `schema.sql` gives no `USAGE` on the function's schema.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roles_without_usage: Vec<String>,
     /// Such a function has a `problem`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_variadic: bool,

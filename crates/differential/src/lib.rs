@@ -13,8 +13,10 @@ mod routing;
 mod scenario;
 
 pub use generate::{
-    Random, generate_arguments, generate_function_scenario, generate_hierarchy_scenario, generate_policy_scenario,
-    generate_scenario, generate_time_scenario, generate_transactions,
+    Grammar, Random, expand_template, generate_arguments, generate_function_scenario, generate_hierarchy_scenario,
+    generate_policy_scenario, generate_scenario, generate_time_scenario, generate_transactions,
 };
+pub use oracle::{Outcome, TextRow};
+pub use replay::evaluate_query;
 pub use report::Report;
 pub use scenario::{Arguments, QueryCase, Scenario, run_scenario};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Bump, DataType, Datum, Row, Schema, StreamId, encode_row, parse_text};
+use livejoin_data::{Bump, DataType, Datum, Row, Schema, StreamId, Table, encode_row, parse_text};
 use livejoin_sql::{Parameter, Query};
 use livejoin_test_postgres::postgres::error::SqlState;
 use livejoin_test_postgres::postgres::{Client, Error, Statement};
@@ -76,17 +76,11 @@ impl Oracle {
     }
 
     fn read_tables(&mut self) -> Record {
-        let (mut rows, arena) = (Record::new(), Bump::new());
-        for table in &self.schema.tables {
-            for texts in query_text_rows(&mut self.client, &format!("TABLE \"{}\"", table.name)).unwrap() {
-                let values = texts.iter().zip(&table.columns);
-                let row = encode_row(values.map(|(text, column)| parse_datum(text, &column.data_type, &arena)));
-                let mut key = Vec::new();
-                table.append_primary_key(&mut key, Row::new(&row));
-                rows.insert((self.schema.get_stream(table, Row::new(&row)), key), Some(row));
-            }
-        }
-        rows
+        let read_table = |table: &Table| {
+            let rows = query_text_rows(&mut self.client, &format!("TABLE \"{}\"", table.name)).unwrap();
+            encode_table_rows(&self.schema, table, rows)
+        };
+        self.schema.tables.iter().flat_map(read_table).collect()
     }
 
     /// Returns PostgreSQL's types of the parameters and columns. Where it cannot infer a parameter's type, as in
@@ -122,6 +116,18 @@ impl Oracle {
             Err(error) => Outcome::Error(get_message(&error)),
         }
     }
+}
+
+pub fn encode_table_rows(schema: &Schema, table: &Table, rows: Vec<TextRow>) -> Record {
+    let arena = Bump::new();
+    let encode_entry = |texts: TextRow| {
+        let values = texts.iter().zip(&table.columns);
+        let row = encode_row(values.map(|(text, column)| parse_datum(text, &column.data_type, &arena)));
+        let mut key = Vec::new();
+        table.append_primary_key(&mut key, Row::new(&row));
+        ((schema.get_stream(table, Row::new(&row)), key), Some(row))
+    };
+    rows.into_iter().map(encode_entry).collect()
 }
 
 /// Omits the claims that only policies read, whose names have a space.

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use livejoin_data::{Bump, Change, Datum, InputId, encode_row};
+use livejoin_data::{Bump, Change, Datum, InputId, Table, encode_row};
 use livejoin_dataflow::{Dataflow, Delta, IndexedKey, Limits, PlanId, RowKey, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_sql::Application;
 
-use crate::oracle::{Outcome, Record, TextRow, parse_datum};
+use crate::oracle::{Outcome, Record, TextRow, encode_table_rows, parse_datum};
 use crate::{Arguments, Random};
 
 /// The replays in which a view skips records whenever several are complete.
@@ -117,6 +117,14 @@ fn list_changes(record: &Record, record_index: usize, input: InputId) -> Vec<Cha
     let mut changes: Vec<_> = entries.map(|((_, key), row)| Change { position, key, row: row.as_deref() }).collect();
     changes.sort_by_key(|change| change.row.is_some());
     changes
+}
+
+/// Returns the result of the application's only query, which has no parameter. `list_rows` returns the rows of a table.
+pub fn evaluate_query(application: &Arc<Application>, list_rows: impl Fn(&Table) -> Vec<TextRow>) -> Outcome {
+    let schema = application.get_schema();
+    let record = schema.tables.iter().flat_map(|table| encode_table_rows(schema, table, list_rows(table))).collect();
+    let mut outcomes = replay_records(application, [&Arguments::new()].into_iter(), &[record], &mut Random::new(0));
+    outcomes[0].remove(&0).expect("the first view starts at the first record")
 }
 
 /// Returns the outcomes of each of `views` of the application's only query.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_differential::Random;
+use livejoin_differential::{Grammar, Random, expand_template};
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_test_postgres::postgres::Client;
 use livejoin_test_postgres::{TestPostgres, query_text_rows};
@@ -27,9 +27,6 @@ const ROWS: &str = "
     INSERT INTO issues SELECT id, CASE WHEN id < 3 THEN 1 ELSE 4 END, id, 'title ' || id, now() - interval '36 hours' FROM generate_series(1, 4) id;
     INSERT INTO blockers VALUES (1, 2, 1), (3, 4, 4);
     INSERT INTO bans VALUES (0, 0, false), (1, 1, true), (2, 4, true);";
-
-/// Each nonterminal, which the alternatives name in braces, with its alternatives.
-type Grammar = [(&'static str, &'static [&'static str])];
 
 /// `:key` is the permitted project, and the client chooses `:choice`.
 const JOIN_GRAMMAR: &Grammar = &[
@@ -170,17 +167,6 @@ const CLAIM_GRAMMAR: &Grammar = &[
         ],
     ),
 ];
-
-fn expand_template(grammar: &Grammar, template: &str, random: &mut Random) -> String {
-    let mut pieces = template.split('{');
-    let mut sql = pieces.next().unwrap_or_default().to_owned();
-    for (name, text) in pieces.filter_map(|piece| piece.split_once('}')) {
-        let (_, alternatives) = grammar.iter().find(|(other, _)| *other == name).expect("the grammar has the name");
-        let alternative = *random.choose_item(alternatives);
-        sql += &(expand_template(grammar, alternative, random) + text);
-    }
-    sql
-}
 
 /// Returns the generated statements for which `is_accepted` holds.
 fn list_accepted_statements(grammar: &Grammar, is_accepted: impl Fn(&str) -> bool) -> BTreeSet<String> {

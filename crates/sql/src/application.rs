@@ -146,7 +146,7 @@ impl Application {
             .map_err(|error| error.attach_source(CONFIG_FILE_NAME, config_toml))?;
         file.separate_unsupported(partitioning.column.as_deref());
         let mut schema = build_schema(&file, &partitioning, &previous_schema).map_err(attach_schema)?;
-        schema.definitions = Arc::new(file.build_definitions(source.parse_subscriber()?));
+        schema.definitions = Arc::new(file.build_definitions(source.parse_subscriber()?).map_err(attach_schema)?);
         remove_replaced_policies(source, &mut schema)?;
         schema.collations = define_system_collations(&schema, source);
         let warnings = file.warnings.into_iter().map(attach_schema).collect();

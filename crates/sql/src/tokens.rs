@@ -101,6 +101,12 @@ pub(crate) fn join_name(parts: &[String]) -> String {
     }
 }
 
+/// Returns whether PostgreSQL analyzes the `body` of a function when it creates it, as it does unless that is a string.
+pub(crate) fn is_parsed_body(body: &str) -> bool {
+    tokenize_without_whitespace(body)
+        .is_ok_and(|tokens| Cursor::new(&tokens).starts_with_any(&["return", "begin atomic"]))
+}
+
 pub(crate) fn is_keyword(token: &Token, keyword: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
 }
@@ -192,6 +198,16 @@ impl<'a> Cursor<'a> {
         self.consume_any(alternatives)
     }
 
+    /// Returns whether `keywords` occur outside brackets.
+    pub fn has_keywords(mut self, keywords: &str) -> bool {
+        self.read_until(|rest| rest.starts_with_any(&[keywords]));
+        !self.is_empty()
+    }
+
+    pub fn expect_keywords(&mut self, keywords: &str) -> Result<()> {
+        if self.consume_keywords(keywords) { Ok(()) } else { Err(self.create_syntax_error(&keywords.to_uppercase())) }
+    }
+
     pub fn create_syntax_error(&self, expected: &str) -> SqlError {
         let found = if self.is_empty() { "nothing".to_owned() } else { format!("\"{}\"", self.peek_token()) };
         SqlError::new(self.get_location(), format!("syntax error: expected {expected}, found {found}"))
@@ -253,6 +269,15 @@ impl<'a> Cursor<'a> {
             has_next = self.consume_token(&Token::Comma);
         }
         elements
+    }
+
+    /// Reads the remaining tokens as comma-separated names, and returns their significant parts.
+    pub fn read_names(&mut self) -> Result<Vec<String>> {
+        let read_name = |mut element: Self| {
+            let name = element.read_identifier()?;
+            element.expect_end("\",\"").map(|()| livejoin_data::truncate_name(&name).to_owned())
+        };
+        self.read_elements().into_iter().map(read_name).collect()
     }
 
     /// Reads a comma-separated list in parentheses.

@@ -7,7 +7,6 @@ use livejoin_progress::ProtocolVersion;
 use livejoin_sql::{Application, ApplicationSource, Query};
 
 const TABLES: &str = "
-    CREATE ROLE authenticated;
     CREATE TABLE issues (id bigint PRIMARY KEY, author text, title text);
     ALTER TABLE issues ENABLE ROW LEVEL SECURITY;
     CREATE POLICY visible ON issues USING (author = current_setting('app.user_id'));";

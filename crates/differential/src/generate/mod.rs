@@ -6,6 +6,7 @@
 mod database;
 mod expression;
 mod functions;
+mod grammar;
 mod hierarchy;
 mod pages;
 mod policies;
@@ -23,6 +24,7 @@ use rand::{Rng, SeedableRng};
 use self::database::generate_schema;
 pub use self::database::generate_transactions;
 pub use self::functions::generate_function_scenario;
+pub use self::grammar::{Grammar, expand_template};
 pub use self::hierarchy::generate_hierarchy_scenario;
 pub use self::policies::generate_policy_scenario;
 use self::query::generate_query;

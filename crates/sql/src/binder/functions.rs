@@ -17,7 +17,7 @@ use super::syntax::{list_name_parts, strip_parentheses};
 use crate::error::{Result, bail};
 use crate::plan::Scalar;
 use crate::relation::{Block, Item};
-use crate::tokens::Cursor;
+use crate::tokens::{Cursor, is_parsed_body};
 
 /// The values of the parameters of the enclosing function.
 #[derive(Clone)]
@@ -73,10 +73,6 @@ fn list_plain_arguments(call: &ast::Function) -> Option<&[FunctionArg]> {
     (!has_modifier && list.duplicate_treatment.is_none() && list.clauses.is_empty()).then_some(&list.args)
 }
 
-fn has_string_body(function: &FunctionDefinition) -> bool {
-    tokenize_definition(&function.body).is_ok_and(|it| !Cursor::new(&it).starts_with_any(&["return", "begin atomic"]))
-}
-
 /// Returns the body of `function` as a query.
 fn tokenize_body(function: &FunctionDefinition) -> Result<Vec<TokenWithSpan>> {
     let tokens = tokenize_definition(&function.body)?;
@@ -107,7 +103,12 @@ impl<'a> Binder<'a> {
             bail!(self.location, "function {name} is not supported: {problem}");
         }
         let context = Context { arguments: Some(call.arguments.clone()), ..self.create_body_context(function)? };
-        self.record_definition(FunctionDefinition { denied_roles: Vec::new(), owner: None, ..function.clone() });
+        self.record_definition(FunctionDefinition {
+            denied_roles: Vec::new(),
+            roles_without_usage: Vec::new(),
+            owner: None,
+            ..function.clone()
+        });
         let type_names = Vec::from_iter(function.parameters.iter().map(|parameter| parameter.type_name.as_str()));
         self.inline_definition(format!("function {name}({})", type_names.join(", ")), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| bind(binder, &query);
@@ -228,7 +229,7 @@ impl<'a> ExpressionBinder<'_, 'a> {
         let input_collation = self.binder.derive_input_collation(assigned.iter().flatten())?;
         // PostgreSQL analyzes a body that is no string when it creates the function, and so without the call's collation.
         let parameter_collation = match input_collation.clone().into_implicit() {
-            derivation @ Derivation::Implicit(_) if has_string_body(function) => derivation,
+            derivation @ Derivation::Implicit(_) if !is_parsed_body(&function.body) => derivation,
             _ => Derivation::Default,
         };
         let mut arguments = Arguments { function_name: name.name.clone(), values: Vec::new() };

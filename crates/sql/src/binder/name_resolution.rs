@@ -14,7 +14,7 @@ use super::definitions::Context;
 use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::names::parse_search_path;
-use crate::tokens::{Cursor, tokenize_without_whitespace};
+use crate::tokens::{Cursor, is_parsed_body, tokenize_without_whitespace};
 use crate::type_name::{UserTypes, parse_type_name};
 
 /// The first words of the type names that PostgreSQL's grammar resolves without a lookup.
@@ -65,15 +65,17 @@ impl<'a> Binder<'a> {
                     function.name.key
                 );
             }
+            if !caller.is_parsed && function.roles_without_usage.iter().any(|it| it == role) {
+                let schema_name = function.name.get_schema_name();
+                bail!(self.location, "permission denied: role \"{role}\" may not use schema \"{schema_name}\"");
+            }
         }
-        let tokens = tokenize_without_whitespace(&function.body).unwrap_or_default();
         let context = Context {
             current_role: caller.current_role.map(|role| function.owner.as_deref().unwrap_or(role)),
             definer: function.owner.as_deref().or(caller.definer),
             view_owner: None,
             search_path: function.search_path.as_deref().or(caller.search_path),
-            is_parsed: Cursor::new(&tokens).starts_with_any(&["return", "begin atomic"])
-                && !self.has_legacy_resolution(),
+            is_parsed: is_parsed_body(&function.body) && !self.has_legacy_resolution(),
             arguments: None,
         };
         if let Some(lookups) = self.get_lookups().filter(|_| !context.is_parsed) {

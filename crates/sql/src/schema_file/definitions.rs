@@ -1,35 +1,28 @@
-//! Reads the views, functions, policies and privileges of `schema.sql`. Their bodies are parsed only where a query uses them.
-//!
-//! One role owns every object, and bypasses the policies of a table unless that forces them.
+//! Reads the views, functions and policies of `schema.sql`. Their bodies are parsed only where a query uses them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
-    Definitions, FunctionDefinition, FunctionParameter, ObjectName, Policy, Restriction, Subscriber, ViewDefinition,
+    Definitions, FunctionDefinition, ObjectName, Policy, Restriction, Subscriber, ViewDefinition, truncate_name,
 };
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Location, Token};
 
-use super::names::DeclaredNames;
-use crate::error::{Result, bail};
-use crate::tokens::{Cursor, format_tokens, get_string_value};
+use super::functions::{apply_options, read_function};
+use super::objects::{NameScope, ObjectId, ObjectKind};
+use super::privileges::Privileges;
+use super::roles::{OWNER_ROLE, PUBLIC_ROLE, Roles, read_switch};
+use crate::error::{Result, SqlError, bail};
+use crate::tokens::{Cursor, format_tokens, is_parsed_body, tokenize_without_whitespace};
 
-const OWNER_ROLE: &str = "the owner";
-const PUBLIC_ROLE: &str = "public";
-
-#[rustfmt::skip]
-const FUNCTION_OPTIONS: &[&str] = &[
-    "language", "as", "return", "begin atomic", "set", "strict", "returns null", "called", "security", "external",
-    "immutable", "stable", "volatile", "leakproof", "not", "parallel", "cost", "rows", "support", "transform", "window",
-];
-
-/// The second words of type names, which distinguish `double precision` from a parameter `double`.
-const TYPE_CONTINUATIONS: &[&str] = &["precision", "varying", "with", "without", "array"];
-
-/// `None` stands for all columns.
-type ReadableColumns = BTreeSet<Option<String>>;
+/// A definition with the objects that its unqualified names referred to when it was declared.
+struct Declared<T> {
+    definition: T,
+    location: Location,
+    references: Vec<ObjectId>,
+}
 
 struct DeclaredPolicy {
-    table_key: String,
+    table: ObjectId,
     is_for_select: bool,
     roles: Vec<String>,
     policy: Policy,
@@ -37,287 +30,455 @@ struct DeclaredPolicy {
 
 #[derive(Default)]
 pub(super) struct DeclaredDefinitions {
-    views: Vec<ViewDefinition>,
-    functions: Vec<FunctionDefinition>,
-    policies: Vec<DeclaredPolicy>,
-    /// The tables whose policies apply to their owner too.
-    pub forced_table_keys: BTreeSet<String>,
-    /// By role and relation key. Unset until a statement grants or revokes `SELECT`.
-    privileges: Option<BTreeMap<(String, String), ReadableColumns>>,
-    /// Pairs of a member and its group.
-    memberships: BTreeSet<(String, String)>,
+    /// Any `owner` of a view or function stands for the one that it has at the end of the file.
+    views: BTreeMap<ObjectId, Declared<ViewDefinition>>,
+    functions: BTreeMap<ObjectId, Declared<FunctionDefinition>>,
+    policies: Vec<Declared<DeclaredPolicy>>,
+    /// The tables with row level security, and those whose policies apply to their owner too.
+    secured_tables: BTreeSet<ObjectId>,
+    forced_tables: BTreeSet<ObjectId>,
+    pub roles: Roles,
+    pub privileges: Privileges,
+    /// The statements that may restrict a role and were not applied. They matter only with a subscriber role.
+    pub access_errors: Vec<SqlError>,
 }
 
-fn read_names(mut cursor: Cursor<'_>) -> Result<Vec<String>> {
-    cursor.read_elements().iter_mut().map(Cursor::read_identifier).collect()
+/// Returns the words of `text`, each with whether a schema or a table precedes it.
+fn list_words(text: &str) -> BTreeSet<(String, bool)> {
+    let tokens = tokenize_without_whitespace(text).unwrap_or_default();
+    let read_word = |index: usize| {
+        let is_qualified = index > 0 && tokens[index - 1].token == Token::Period;
+        Some((truncate_name(&Cursor::new(&tokens[index..]).read_identifier().ok()?).to_owned(), is_qualified))
+    };
+    (0..tokens.len()).filter_map(read_word).collect()
+}
+
+/// Reads the options of a view, and returns the value of `security_invoker`. In `RESET`, an option has `is_default_set` false.
+fn read_invoker_option(cursor: &mut Cursor<'_>, is_default_set: bool) -> Result<Option<bool>> {
+    let mut is_invoker = None;
+    for mut option in cursor.read_list()? {
+        let location = option.get_location();
+        if option.read_identifier()? != "security_invoker" {
+            continue;
+        }
+        option.consume_token(&Token::Eq);
+        let value = format_tokens(option.tokens).to_lowercase();
+        is_invoker = Some(match value.trim_matches(['\'', '"']) {
+            "" => is_default_set,
+            text if ["on", "1"].contains(&text) || "true".starts_with(text) || "yes".starts_with(text) => true,
+            text if ["of", "off", "0"].contains(&text) || "false".starts_with(text) || "no".starts_with(text) => false,
+            _ => bail!(location, "option security_invoker needs a boolean value, not {value}"),
+        });
+    }
+    Ok(is_invoker)
 }
 
 impl DeclaredPolicy {
-    fn read_clauses(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+    fn read_clauses(&mut self, mut cursor: Cursor<'_>, roles: &Roles) -> Result<()> {
         if cursor.consume_keywords("rename to") {
-            self.policy.name = cursor.read_identifier()?;
+            self.policy.name = truncate_name(&cursor.read_identifier()?).to_owned();
         }
         if cursor.consume_keywords("to") {
-            self.roles = read_names(cursor.read_until(|rest| rest.starts_with_any(&["using", "with check"])))?;
+            self.roles = roles.read_roles(&mut cursor)?;
         }
         if cursor.consume_keywords("using") {
             self.policy.condition = format_tokens(cursor.read_until(|it| it.starts_with_any(&["with check"])).tokens);
         }
-        if cursor.consume_keywords("with check") { Ok(()) } else { cursor.expect_end("USING or WITH CHECK") }
+        if cursor.consume_keywords("with check") {
+            cursor.read_list()?;
+        }
+        cursor.expect_end("USING, WITH CHECK or \";\"")
     }
 }
 
 impl DeclaredDefinitions {
-    /// Returns whether the statement concerns a definition. `cursor` is at its start.
-    pub fn apply_statement(&mut self, mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<bool> {
+    /// Returns whether the statement concerns a definition, a role or a privilege. `cursor` is at its start.
+    pub fn apply_statement(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<bool> {
+        let location = cursor.get_location();
         if cursor.consume_any(&["create or replace view", "create view"]) {
-            self.create_view(cursor, names)?;
+            self.create_view(cursor, scope)?;
         } else if cursor.consume_any(&["create or replace function", "create function"]) {
-            let function = read_function(cursor, names)?;
-            let list_types =
-                |it: &FunctionDefinition| Vec::from_iter(it.parameters.iter().map(|it| it.type_name.clone()));
-            self.functions.retain(|other| other.name != function.name || list_types(other) != list_types(&function));
-            self.functions.push(function);
+            let function = read_function(cursor, scope.names)?;
+            let id = ObjectId::new_function(&function, scope.user_types);
+            // PostgreSQL resolves the names of a string at each call.
+            let parsed_text = if is_parsed_body(&function.body) { function.body.as_str() } else { "" };
+            let references = self.list_references(parsed_text, scope);
+            self.create_object(id.clone());
+            self.functions.insert(id, Declared { definition: function, location, references });
         } else if cursor.consume_keywords("create policy") {
-            self.create_policy(cursor, names)?;
-        } else if cursor.consume_any(&["drop policy if exists", "drop policy"]) {
-            let name = cursor.read_identifier()?;
-            cursor.consume_keywords("on");
-            let table_key = names.resolve_table(&cursor.read_name_parts()?);
-            self.policies.retain(|it| it.table_key != table_key || it.policy.name != name);
-        } else if cursor.consume_any(&["drop view if exists", "drop view"]) {
-            let names: Vec<_> =
-                cursor.read_elements().iter_mut().map(Cursor::read_name_parts).collect::<Result<_>>()?;
-            self.views.retain(|view| !names.iter().any(|parts| view.name.is_named(parts)));
-        } else if cursor.starts_with_any(&["grant", "revoke"]) {
-            self.apply_grant(cursor, names)?;
+            self.create_policy(cursor, scope)?;
         } else if cursor.consume_keywords("alter policy") {
-            self.alter_policy(cursor, names)?;
-        } else if cursor.consume_any(&["alter view if exists", "alter view", "alter function", "alter routine"]) {
-            let parts = cursor.read_name_parts()?;
-            cursor.skip_list()?;
-            if !cursor.starts_with_any(&["owner to", "alter"]) {
-                self.views.retain(|view| !view.name.is_named(&parts));
-                for function in self.functions.iter_mut().filter(|function| function.name.is_named(&parts)) {
-                    function.problem = Some("schema.sql alters it; edit its definition instead".to_owned());
-                }
-            }
+            self.alter_policy(cursor, scope)?;
+        } else if cursor.consume_any(&["drop policy if exists", "drop policy"]) {
+            let index = self.read_policy(&mut cursor, scope)?;
+            index.into_iter().for_each(|index| _ = self.policies.remove(index));
         } else {
-            return Ok(false);
+            let result = self.apply_access_statement(cursor, scope);
+            return Ok(result.map_err(|error| self.access_errors.push(error)).unwrap_or(true));
         }
         Ok(true)
     }
 
-    fn create_view(&mut self, mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<()> {
-        let name = names.read_new_name(&mut cursor)?;
+    /// Returns whether nothing else needs to read the statement. Its error matters only with a subscriber role.
+    fn apply_access_statement(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<bool> {
+        let location = cursor.get_location();
+        if cursor.starts_with_any(&["grant", "revoke"]) {
+            let find_object = |privileges: &Privileges, kind, cursor: &mut Cursor<'_>| {
+                scope.read_object(privileges.list_objects(), kind, cursor)
+            };
+            self.privileges.apply_grant(cursor, &mut self.roles, find_object)?;
+        } else if cursor.consume_keywords("alter default privileges") {
+            self.privileges.alter_defaults(cursor, &self.roles)?;
+        } else if cursor.consume_keywords("create schema") {
+            self.create_schema(cursor)?;
+        } else if cursor.consume_keywords("alter schema") {
+            let schema = ObjectId::new_schema(&cursor.read_identifier()?);
+            cursor.expect_keywords("owner to")?;
+            self.set_owner(&schema, cursor)?;
+        } else if cursor.consume_any(&["alter view if exists", "alter view"]) {
+            if let Some(view) = self.read_object(ObjectKind::Relation, &mut cursor, scope)? {
+                cursor.read_elements().into_iter().try_for_each(|action| self.alter_view(&view, action))?;
+            }
+        } else if cursor.consume_any(&["alter function", "alter routine"]) {
+            self.alter_function(cursor, scope)?;
+        } else if cursor.consume_keywords("drop view") {
+            self.drop_objects(ObjectKind::Relation, cursor, scope)?;
+        } else if cursor.consume_any(&["drop function", "drop routine"]) {
+            self.drop_objects(ObjectKind::Function, cursor, scope)?;
+        } else if cursor.consume_keywords("drop schema") {
+            self.drop_objects(ObjectKind::Schema, cursor, scope)?;
+        } else if cursor.starts_with_any(&["drop owned", "reassign owned", "create or replace recursive view"]) {
+            bail!(location, "this statement is not supported; edit the definitions that it changes");
+        } else if cursor.starts_with_any(&["create rule", "create or replace rule"]) && cursor.has_keywords("on select")
+        {
+            bail!(location, "a rule for SELECT is not supported; write CREATE OR REPLACE VIEW");
+        } else if cursor.starts_with_any(&["select"]) {
+            return self.check_selection(cursor).map(|()| false);
+        } else {
+            return self.roles.apply_statement(cursor);
+        }
+        Ok(true)
+    }
+
+    pub fn create_object(&mut self, object: ObjectId) {
+        self.privileges.create_object(object, self.roles.get_current_role(), &self.roles);
+    }
+
+    pub fn read_object(
+        &self,
+        kind: ObjectKind,
+        cursor: &mut Cursor<'_>,
+        scope: NameScope<'_>,
+    ) -> Result<Option<ObjectId>> {
+        scope.read_object(self.privileges.list_objects(), kind, cursor)
+    }
+
+    /// Returns the first relation and function that each unqualified word of `text` finds.
+    fn list_references(&self, text: &str, scope: NameScope<'_>) -> Vec<ObjectId> {
+        let words = list_words(text).into_iter().filter(|(_, is_qualified)| !is_qualified);
+        let list_objects = |(word, _): (String, bool)| {
+            [ObjectKind::Relation, ObjectKind::Function].map(|kind| self.find_visible(kind, &word, scope).cloned())
+        };
+        words.flat_map(list_objects).flatten().collect()
+    }
+
+    fn find_visible(&self, kind: ObjectKind, name: &str, scope: NameScope<'_>) -> Option<&ObjectId> {
+        scope.list_named(self.privileges.list_objects(), kind, &[name.to_owned()]).first().copied()
+    }
+
+    /// `cursor` is after `OWNER TO`.
+    fn set_owner(&mut self, object: &ObjectId, mut cursor: Cursor<'_>) -> Result<()> {
+        self.privileges.set_owner(object, self.roles.read_role(&mut cursor)?);
+        cursor.expect_end("\";\"")
+    }
+
+    fn create_schema(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        cursor.consume_keywords("if not exists");
+        let name = if cursor.starts_with_any(&["authorization"]) { None } else { Some(cursor.read_identifier()?) };
+        let owner = match cursor.consume_keywords("authorization") {
+            true => self.roles.read_role(&mut cursor)?,
+            false => self.roles.get_current_role().to_owned(),
+        };
+        self.privileges.create_object(ObjectId::new_schema(name.as_ref().unwrap_or(&owner)), &owner, &self.roles);
+        cursor.expect_end("\";\"")
+    }
+
+    /// A skipped `SELECT` must not run a function that can change the schema or the session.
+    fn check_selection(&self, cursor: Cursor<'_>) -> Result<()> {
+        let text = format_tokens(cursor.tokens);
+        let has_effect = |(word, _): &(String, bool)| match word.as_str() {
+            // `pg_dump` empties the search path, and qualifies every name.
+            "set_config" => !text.contains("'search_path', '',"),
+            _ => self.functions.keys().any(|function| function.name == *word),
+        };
+        match list_words(&text).into_iter().find(has_effect) {
+            Some((name, _)) => {
+                bail!(cursor.get_location(), "function {name} is not run; write its effect as statements")
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn create_view(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<()> {
+        let (location, name) = (cursor.get_location(), scope.names.read_new_name(&mut cursor)?);
         let mut columns = if cursor.peek_token() == &Token::LParen { cursor.read_list()? } else { Vec::new() };
         let column_names = columns.iter_mut().map(Cursor::read_identifier).collect::<Result<_>>()?;
-        let options = if cursor.consume_keywords("with") { cursor.read_list()? } else { Vec::new() };
-        let is_invoker = options.into_iter().any(|mut option| {
-            let is_named = option.consume_keywords("security_invoker");
-            let value = format_tokens(option.tokens).to_lowercase();
-            is_named && !["false", "off", "no", "0"].contains(&value.trim_matches(['=', ' ', '\'']))
-        });
+        let is_invoker = cursor.consume_keywords("with") && read_invoker_option(&mut cursor, true)? == Some(true);
         cursor.consume_keywords("as");
-        let query = cursor.read_until(|rest| rest.starts_with_any(&["with check", "with local", "with cascaded"]));
-        let owner = (!is_invoker).then(|| OWNER_ROLE.to_owned());
-        self.views.retain(|view| view.name != name);
-        self.views.push(ViewDefinition { name, column_names, query: format_tokens(query.tokens), owner });
+        let check_options = ["with check option", "with local check option", "with cascaded check option"];
+        let query = format_tokens(cursor.read_until(|rest| rest.starts_with_any(&check_options)).tokens);
+        cursor.consume_any(&check_options);
+        self.access_errors.extend(cursor.expect_end("\";\"").err());
+        let (id, references) = (ObjectId::new_relation(&name), self.list_references(&query, scope));
+        let definition =
+            ViewDefinition { name, column_names, query, owner: (!is_invoker).then(|| OWNER_ROLE.to_owned()) };
+        self.create_object(id.clone());
+        self.views.insert(id, Declared { definition, location, references });
         Ok(())
     }
 
-    fn create_policy(&mut self, mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<()> {
-        let name = cursor.read_identifier()?;
+    /// Applies one action of `ALTER VIEW`. After one that is not understood, the view does not exist.
+    fn alter_view(&mut self, view: &ObjectId, mut action: Cursor<'_>) -> Result<()> {
+        if action.consume_keywords("owner to") {
+            return self.set_owner(view, action);
+        }
+        let Some(Declared { definition, .. }) = self.views.get_mut(view) else { return Ok(()) };
+        if !action.starts_with_any(&["set schema"])
+            && let Some(is_set) = read_switch(&mut action, "set", "reset")
+        {
+            let is_invoker = read_invoker_option(&mut action, is_set)?.unwrap_or(definition.owner.is_none());
+            definition.owner = (!is_invoker).then(|| OWNER_ROLE.to_owned());
+            return action.expect_end("\",\" or \";\"");
+        } else if !action.starts_with_any(&["alter"]) {
+            self.views.remove(view);
+            bail!(action.get_location(), "this change of view \"{}\" is not supported; edit its definition", view.name);
+        }
+        Ok(())
+    }
+
+    /// Applies what `action` of `ALTER TABLE` changes for the readers of `relation`, which may be a view.
+    pub fn alter_relation(&mut self, relation: &ObjectId, mut action: Cursor<'_>) {
+        let update_set = |set: &mut BTreeSet<ObjectId>, is_member: bool| {
+            _ = if is_member { set.insert(relation.clone()) } else { set.remove(relation) }
+        };
+        if self.views.contains_key(relation) || action.starts_with_any(&["owner to"]) {
+            let result = self.alter_view(relation, action);
+            self.access_errors.extend(result.err());
+        } else if let Some(is_set) = read_switch(&mut action, "enable row level security", "disable row level security")
+        {
+            update_set(&mut self.secured_tables, is_set);
+            self.access_errors.extend(action.expect_end("\",\" or \";\"").err());
+        } else if let Some(is_set) = read_switch(&mut action, "force row level security", "no force row level security")
+        {
+            update_set(&mut self.forced_tables, is_set);
+            self.access_errors.extend(action.expect_end("\",\" or \";\"").err());
+        }
+    }
+
+    /// Reads the name of a table that a statement restricts. It may be missing only if the file has nothing of its schema.
+    pub fn read_restricted_table(&mut self, cursor: &mut Cursor<'_>, scope: NameScope<'_>) -> Result<Option<ObjectId>> {
+        let (location, parts) = (cursor.get_location(), { *cursor }.read_name_parts()?);
+        let table = self.read_object(ObjectKind::Relation, cursor, scope)?;
+        let is_in_schema =
+            |it: &ObjectId| it.kind == ObjectKind::Relation && parts.iter().rev().nth(1) == Some(&it.schema_name);
+        if table.is_none() && (parts.len() == 1 || self.privileges.list_objects().any(is_in_schema)) {
+            self.access_errors.push(SqlError::new(location, format!("table \"{}\" does not exist", parts.join("."))));
+        }
+        Ok(table)
+    }
+
+    fn alter_function(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<()> {
+        let Some(id) = self.read_object(ObjectKind::Function, &mut cursor, scope)? else { return Ok(()) };
+        if cursor.consume_keywords("owner to") {
+            return self.set_owner(&id, cursor);
+        }
+        let function = &mut self.functions.get_mut(&id).expect("it has privileges").definition;
+        if cursor.starts_with_any(&["rename to", "set schema"]) {
+            function.problem = Some("schema.sql alters it; edit its definition instead".to_owned());
+            bail!(
+                cursor.get_location(),
+                "moving or renaming function {} is not supported; edit its definition",
+                id.name
+            );
+        }
+        apply_options(cursor, function, scope.names)
+    }
+
+    /// `cursor` is after `DROP` and the kind.
+    fn drop_objects(&mut self, kind: ObjectKind, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<()> {
+        cursor.consume_keywords("if exists");
+        let (location, mut objects) = (cursor.get_location(), Vec::new());
+        objects.extend(self.read_object(kind, &mut cursor, scope)?);
+        while cursor.consume_token(&Token::Comma) {
+            objects.extend(self.read_object(kind, &mut cursor, scope)?);
+        }
+        for object in &objects {
+            self.views.remove(object);
+            self.functions.remove(object);
+            self.privileges.drop_object(object);
+        }
+        if read_switch(&mut cursor, "cascade", "restrict") == Some(true)
+            && let Some(object) = objects.iter().find(|object| self.may_have_dependents(object))
+        {
+            bail!(
+                location,
+                "DROP with CASCADE is not supported while a definition uses \"{}\"; drop that first",
+                object.name
+            );
+        }
+        cursor.expect_end("\";\"")
+    }
+
+    fn may_have_dependents(&self, object: &ObjectId) -> bool {
+        if object.kind == ObjectKind::Schema {
+            return self.privileges.list_objects().any(|other| other.schema_name == object.name);
+        }
+        let views = self.views.values().map(|it| &it.definition.query);
+        let policies = self.policies.iter().map(|it| &it.definition.policy.condition);
+        let mut texts = views.chain(policies).chain(self.functions.values().map(|it| &it.definition.body));
+        texts.any(|text| list_words(text).iter().any(|(word, _)| *word == object.name))
+    }
+
+    fn create_policy(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<()> {
+        let (location, name) = (cursor.get_location(), truncate_name(&cursor.read_identifier()?).to_owned());
         cursor.consume_keywords("on");
-        let table_key = names.resolve_table(&cursor.read_name_parts()?);
-        let is_restrictive = cursor.consume_keywords("as restrictive");
-        cursor.consume_any(&["as permissive"]);
+        let Some(table) = self.read_restricted_table(&mut cursor, scope)? else { return Ok(()) };
+        let is_restrictive = read_switch(&mut cursor, "as restrictive", "as permissive") == Some(true);
         let is_for_select = !cursor.consume_any(&["for insert", "for update", "for delete"]);
         cursor.consume_any(&["for select", "for all"]);
         let policy = Policy { name, is_restrictive, condition: String::new() };
-        let mut declared = DeclaredPolicy { table_key, is_for_select, roles: vec![PUBLIC_ROLE.to_owned()], policy };
-        declared.read_clauses(cursor)?;
-        self.policies.push(declared);
+        let mut definition = DeclaredPolicy { table, is_for_select, roles: vec![PUBLIC_ROLE.to_owned()], policy };
+        definition.read_clauses(cursor, &self.roles)?;
+        let references = self.list_references(&definition.policy.condition, scope);
+        self.policies.push(Declared { definition, location, references });
         Ok(())
     }
 
-    fn alter_policy(&mut self, mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<()> {
-        let (location, name) = (cursor.get_location(), cursor.read_identifier()?);
+    /// Reads `name ON table`, and returns the index of that policy.
+    fn read_policy(&self, cursor: &mut Cursor<'_>, scope: NameScope<'_>) -> Result<Option<usize>> {
+        let name = cursor.read_identifier()?;
         cursor.consume_keywords("on");
-        let table_key = names.resolve_table(&cursor.read_name_parts()?);
-        match self.policies.iter_mut().find(|it| it.table_key == table_key && it.policy.name == name) {
-            Some(declared) => declared.read_clauses(cursor),
-            None => bail!(location, "policy \"{name}\" does not exist"),
-        }
+        let table = self.read_object(ObjectKind::Relation, cursor, scope)?;
+        let is_named =
+            |it: &DeclaredPolicy| Some(&it.table) == table.as_ref() && it.policy.name == truncate_name(&name);
+        Ok(self.policies.iter().position(|it| is_named(&it.definition)))
     }
 
-    fn apply_grant(&mut self, mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<()> {
-        let is_grant = cursor.consume_keywords("grant");
-        if cursor.consume_keywords("revoke") && cursor.starts_with_any(&["grant option", "admin option"]) {
-            return Ok(());
-        }
-        let mut granted = cursor.read_until(|rest| rest.starts_with_any(&["on", "to", "from"]));
-        let mut objects = cursor.read_until(|rest| rest.starts_with_any(&["to", "from"]));
-        cursor.read_token();
-        let roles = read_names(cursor)?;
-        if !objects.consume_keywords("on") {
-            for (role, group) in read_names(granted)?.iter().flat_map(|group| roles.iter().map(move |it| (it, group))) {
-                let pair = (role.clone(), group.clone());
-                _ = if is_grant { self.memberships.insert(pair) } else { self.memberships.remove(&pair) };
-            }
-            return Ok(());
-        }
-        let mut columns = BTreeSet::new();
-        for mut privilege in granted.read_elements() {
-            if !privilege.consume_any(&["select", "all privileges", "all"]) {
-                continue;
-            }
-            columns.extend(privilege.is_empty().then_some(None));
-            for mut column in if privilege.is_empty() { Vec::new() } else { privilege.read_list()? } {
-                columns.insert(Some(column.read_identifier()?));
-            }
-        }
-        let relations = self.list_relations(names);
-        let selected: Vec<&ObjectName> = if objects.consume_keywords("all tables in schema") {
-            let schema_names = read_names(objects)?;
-            relations.iter().filter(|it| schema_names.iter().any(|name| name == it.get_schema_name())).collect()
-        } else {
-            objects.consume_keywords("table");
-            // Another kind of object starts with a keyword, which leaves tokens after the first name.
-            let read_name = |mut element: Cursor<'_>| element.read_name_parts().ok().filter(|_| element.is_empty());
-            let listed = Vec::from_iter(objects.read_elements().into_iter().map_while(read_name));
-            relations.iter().filter(|relation| listed.iter().any(|parts| relation.is_named(parts))).collect()
+    fn alter_policy(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<()> {
+        let (location, name) = (cursor.get_location(), { cursor }.read_identifier()?);
+        let Some(index) = self.read_policy(&mut cursor, scope)? else {
+            bail!(location, "policy \"{name}\" does not exist");
         };
-        for (role, relation) in
-            selected.iter().filter(|_| !columns.is_empty()).flat_map(|it| roles.iter().map(move |role| (role, it)))
-        {
-            let readable =
-                self.privileges.get_or_insert_default().entry((role.clone(), relation.key.clone())).or_default();
-            match is_grant {
-                true => readable.extend(columns.clone()),
-                false => readable.retain(|column| !columns.contains(column) && !columns.contains(&None)),
-            }
+        self.policies[index].definition.read_clauses(cursor, &self.roles)?;
+        if cursor.has_keywords("using") {
+            let references = self.list_references(&self.policies[index].definition.policy.condition, scope);
+            (self.policies[index].references, self.policies[index].location) = (references, location);
         }
         Ok(())
     }
 
-    fn list_relations(&self, names: &DeclaredNames) -> Vec<ObjectName> {
-        names.names.tables.iter().chain(self.views.iter().map(|view| &view.name)).cloned().collect()
-    }
-
-    /// Returns `role`, `public`, and the roles that it is a member of.
-    fn list_groups(&self, role: &str) -> BTreeSet<String> {
-        let (mut groups, mut stack) = (BTreeSet::new(), vec![role.to_owned(), PUBLIC_ROLE.to_owned()]);
-        while let Some(role) = stack.pop() {
-            if groups.insert(role.clone()) {
-                stack.extend(self.memberships.iter().filter(|(it, _)| *it == role).map(|(_, group)| group.clone()));
-            }
-        }
-        groups
-    }
-
-    /// `has_row_security` tells by a table's key whether its policies apply.
-    pub fn build_definitions(
-        &self,
-        names: &DeclaredNames,
-        subscriber: Option<Subscriber>,
-        has_row_security: impl Fn(&str) -> bool,
-    ) -> Definitions {
-        let mut restrictions = Vec::new();
-        for role in subscriber.iter().flat_map(|subscriber| [subscriber.role.as_str(), OWNER_ROLE]) {
-            let groups = self.list_groups(role);
-            for relation in self.list_relations(names) {
-                let key = &relation.key;
-                let is_applied = has_row_security(key) && (role != OWNER_ROLE || self.forced_table_keys.contains(key));
-                let policies = self.policies.iter().filter(|it| {
-                    it.table_key == *key
-                        && it.is_for_select
-                        && !it.policy.condition.is_empty()
-                        && it.roles.iter().any(|role| groups.contains(role))
-                });
-                let policies = is_applied.then(|| policies.map(|it| it.policy.clone()).collect());
-                let readable_columns = self.privileges.as_ref().filter(|_| role != OWNER_ROLE).and_then(|privileges| {
-                    let sets = groups.iter().filter_map(|group| privileges.get(&(group.clone(), key.clone())));
-                    sets.flatten().cloned().collect()
-                });
-                if policies.is_some() || readable_columns.is_some() {
-                    restrictions.push(Restriction {
-                        role: role.to_owned(),
-                        relation,
-                        readable_columns,
-                        policies,
-                        lacks_schema_usage: false,
-                    });
+    /// The binder resolves each definition under the last search path, and PostgreSQL under the one at its declaration.
+    fn check_references(&self, scope: NameScope<'_>) -> Result<()> {
+        let views = self.views.values().map(|it| (it.location, &it.references));
+        let functions = self.functions.values().map(|it| (it.location, &it.references));
+        for (location, references) in
+            views.chain(functions).chain(self.policies.iter().map(|it| (it.location, &it.references)))
+        {
+            for ObjectId { kind, schema_name, name, .. } in references {
+                if let Some(other) = self.find_visible(*kind, name, scope).filter(|it| it.schema_name != *schema_name) {
+                    bail!(
+                        location,
+                        "here \"{name}\" is in schema \"{schema_name}\", but at the end of the file in \"{}\"; qualify it",
+                        other.schema_name
+                    );
                 }
             }
         }
-        Definitions {
-            views: self.views.clone(),
-            functions: self.functions.clone(),
-            subscriber,
-            restrictions,
-            ..Definitions::default()
+        Ok(())
+    }
+
+    /// Returns `name` as the last search path sees `object`. It keeps its visibility if that path has nothing of its name.
+    fn update_visibility(&self, object: &ObjectId, name: &ObjectName, scope: NameScope<'_>) -> ObjectName {
+        let mut visible =
+            scope.list_named(self.privileges.list_objects(), object.kind, std::slice::from_ref(&object.name));
+        visible.truncate(if object.kind == ObjectKind::Function { usize::MAX } else { 1 });
+        ObjectName { is_visible: visible.contains(&object) || visible.is_empty() && name.is_visible, ..name.clone() }
+    }
+
+    /// Returns the role as which `object` reads.
+    fn get_reading_owner(&self, object: &ObjectId, subscriber: Option<&Subscriber>) -> String {
+        let owner = self.privileges.get_owner(object);
+        match subscriber {
+            Some(subscriber) if truncate_name(&subscriber.role) == owner => subscriber.role.clone(),
+            Some(_) if !self.roles.is_file_owner(owner) => owner.to_owned(),
+            _ => OWNER_ROLE.to_owned(),
         }
     }
-}
 
-/// Reads `[name] type [DEFAULT expression]`.
-fn read_parameter(mut cursor: Cursor<'_>) -> Result<FunctionParameter> {
-    let mut declaration =
-        cursor.read_until(|rest| rest.peek_token() == &Token::Eq || rest.starts_with_any(&["default"]));
-    let mut after_name = declaration;
-    after_name.read_token();
-    let has_name = matches!(after_name.peek_token(), Token::Word(_)) && !after_name.starts_with_any(TYPE_CONTINUATIONS);
-    let name = if has_name { declaration.read_identifier()? } else { String::new() };
-    let default = cursor.tokens.get(1..).map(format_tokens);
-    Ok(FunctionParameter { name, type_name: format_tokens(declaration.tokens), default })
-}
-
-fn read_function(mut cursor: Cursor<'_>, names: &DeclaredNames) -> Result<FunctionDefinition> {
-    let mut function = FunctionDefinition { name: names.read_new_name(&mut cursor)?, ..FunctionDefinition::default() };
-    for mut element in cursor.read_list()? {
-        if element.starts_with_any(&["variadic", "inout"]) {
-            function.problem = Some("it has a VARIADIC or INOUT parameter".to_owned());
+    pub fn build_definitions(&self, scope: NameScope<'_>, subscriber: Option<Subscriber>) -> Result<Definitions> {
+        let mut definitions = Definitions::default();
+        for (id, Declared { definition: view, .. }) in &self.views {
+            let owner = view.owner.as_ref().map(|_| self.get_reading_owner(id, subscriber.as_ref()));
+            definitions.views.push(ViewDefinition {
+                name: self.update_visibility(id, &view.name, scope),
+                owner,
+                ..view.clone()
+            });
         }
-        function.is_variadic |= element.starts_with_any(&["variadic"]);
-        let is_output = element.consume_keywords("out");
-        element.consume_any(&["in", "variadic", "inout"]);
-        if is_output { &mut function.columns } else { &mut function.parameters }.push(read_parameter(element)?);
+        for (id, Declared { definition: function, .. }) in &self.functions {
+            let owner = function.owner.as_ref().map(|_| self.get_reading_owner(id, subscriber.as_ref()));
+            let name = self.update_visibility(id, &function.name, scope);
+            definitions.functions.push(FunctionDefinition { name, owner, ..function.clone() });
+        }
+        let Some(subscriber) = subscriber else { return Ok(definitions) };
+        self.access_errors.first().cloned().map_or_else(|| self.check_references(scope), Err)?;
+        // A file that neither creates the role nor mentions a privilege says nothing about privileges.
+        let has_privileges =
+            self.privileges.has_changes || self.roles.get_attributes(truncate_name(&subscriber.role)).is_created;
+        let owners =
+            definitions.views.iter().map(|it| &it.owner).chain(definitions.functions.iter().map(|it| &it.owner));
+        for role in BTreeSet::from_iter(owners.flatten().chain([&subscriber.role]).cloned()) {
+            self.add_restrictions(&mut definitions, &role, has_privileges, scope);
+        }
+        Ok(Definitions { subscriber: Some(subscriber), ..definitions })
     }
-    let read_value = |cursor: &mut Cursor<'_>| {
-        format_tokens(cursor.read_expression_until(|rest| rest.starts_with_any(FUNCTION_OPTIONS)).tokens)
-    };
-    while !cursor.is_empty() {
-        if cursor.consume_any(&["strict", "returns null on null input"]) {
-            function.is_strict = true;
-        } else if cursor.consume_keywords("returns table") {
-            function.returns_set = true;
-            function.columns = cursor.read_list()?.into_iter().map(read_parameter).collect::<Result<_>>()?;
-        } else if cursor.consume_keywords("returns") {
-            function.returns_set = cursor.consume_keywords("setof");
-            function.return_type = read_value(&mut cursor);
-        } else if cursor.consume_keywords("security definer") {
-            function.owner = Some(OWNER_ROLE.to_owned());
-        } else if cursor.consume_any(&["set search_path"]) {
-            cursor.read_token();
-            function.search_path = Some(read_value(&mut cursor));
-        } else if cursor.consume_keywords("set") {
-            function.problem = Some(format!("it sets {}", cursor.read_token()));
-        } else if cursor.consume_keywords("language") {
-            let language = cursor.read_token().to_string().trim_matches(['"', '\'']).to_lowercase();
-            if language != "sql" {
-                function.problem = Some(format!("its language is {language}, not sql"));
+
+    fn add_restrictions(&self, definitions: &mut Definitions, role: &str, has_privileges: bool, scope: NameScope<'_>) {
+        let (groups, attributes) = (self.roles.list_groups(role), self.roles.get_attributes(truncate_name(role)));
+        let is_limited = has_privileges && role != OWNER_ROLE && !attributes.is_superuser;
+        let find_columns =
+            |object: &ObjectId| self.privileges.find_permitted_columns(object, &groups).filter(|_| is_limited);
+        let lacks_usage = |object: &ObjectId| find_columns(&ObjectId::new_schema(&object.schema_name)).is_some();
+        for (id, function) in self.functions.keys().zip(&mut definitions.functions) {
+            function.denied_roles.extend(find_columns(id).map(|_| role.to_owned()));
+            function.roles_without_usage.extend(lacks_usage(id).then(|| role.to_owned()));
+        }
+        for relation in scope.names.names.tables.iter().chain(definitions.views.iter().map(|view| &view.name)) {
+            let id = ObjectId::new_relation(relation);
+            let is_owner = role == OWNER_ROLE || groups.contains(self.privileges.get_owner(&id));
+            let is_exempt = attributes.is_superuser
+                || attributes.bypasses_policies
+                || is_owner && !self.forced_tables.contains(&id);
+            let policies = self.policies.iter().map(|it| &it.definition).filter(|it| {
+                it.table == id
+                    && it.is_for_select
+                    && !it.policy.condition.is_empty()
+                    && it.roles.iter().any(|role| groups.contains(role))
+            });
+            let restriction = Restriction {
+                role: role.to_owned(),
+                relation: relation.clone(),
+                lacks_schema_usage: lacks_usage(&id),
+                readable_columns: find_columns(&id),
+                policies: (self.secured_tables.contains(&id) && !is_exempt)
+                    .then(|| policies.map(|it| it.policy.clone()).collect()),
+            };
+            if restriction.policies.is_some()
+                || restriction.readable_columns.is_some()
+                || restriction.lacks_schema_usage
+            {
+                definitions.restrictions.push(restriction);
             }
-        } else if cursor.consume_keywords("as") {
-            function.body = get_string_value(cursor.read_token()).unwrap_or_default().to_owned();
-        } else if cursor.starts_with_any(&["return", "begin atomic"]) {
-            function.body = format_tokens(std::mem::take(&mut cursor.tokens));
-        } else {
-            cursor.read_token();
         }
     }
-    if let [column] = &function.columns[..] {
-        function.return_type.clone_from(&column.type_name);
-    }
-    Ok(function)
 }

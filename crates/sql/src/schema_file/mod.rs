@@ -2,11 +2,15 @@
 //!
 //! Only tables, enums, domains and what [`definitions`] reads determine a result. Statements about other objects are recognized by their first
 //! keywords and skipped, so their syntax does not need a parser. A statement that changes a table in a way that is
-//! not understood is refused. A table or column that cannot be stored is left out, and refused only where it is used.
+//! not understood is refused, and so is, with a subscriber role, one about roles, privileges, views or functions. A table or column that cannot be stored is left out, and refused only where it is used.
 
 mod definitions;
 mod evolution;
+mod functions;
 mod names;
+mod objects;
+mod privileges;
+mod roles;
 mod table;
 mod unenforced;
 
@@ -19,6 +23,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 pub(crate) use self::evolution::build_schema;
 pub use self::evolution::check_stream_count;
 use self::names::DeclaredNames;
+use self::objects::{NameScope, ObjectId, ObjectKind};
 use self::table::{ColumnType, INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, tokenize_text};
@@ -38,6 +43,18 @@ const SKIPPED_OBJECT_KINDS: &[&str] = &[
     "text search", "default privileges", "foreign", "server", "language", "procedural language", "tablespace",
     "access method", "conversion", "default conversion", "transform", "trusted", "large object",
 ];
+
+const TABLE_STATEMENTS: &[&str] = &["create table", "alter table", "create policy"];
+
+#[rustfmt::skip]
+const ACCESS_STATEMENTS: &[&str] = &[
+    "grant", "revoke", "alter view", "alter policy", "alter function", "alter role", "create role", "create or replace",
+    "drop policy",
+];
+
+/// The `psql` meta-commands that neither add statements nor skip any.
+const SKIPPED_META_COMMANDS: &[&str] =
+    &["restrict", "unrestrict", "connect", "c", "set", "unset", "echo", "encoding", "timing"];
 
 /// The tables and types of `schema.sql`, before ids are assigned.
 #[derive(Default)]
@@ -66,8 +83,8 @@ impl SchemaFile {
     }
 
     fn parse_with_names(text: &str, declared_names: DeclaredNames) -> Result<Self> {
-        let tokens = strip_meta_commands(tokenize_text(text)?);
         let mut file = Self { declared_names, ..Self::default() };
+        let tokens = strip_meta_commands(tokenize_text(text)?, &mut file.definitions.access_errors);
         let mut cursor = Cursor::new(&tokens);
         while !cursor.is_empty() {
             let statement = read_statement(&mut cursor);
@@ -128,9 +145,9 @@ impl SchemaFile {
         self.tables.iter().flat_map(|table| &table.columns).map(|definition| definition.column.name.as_str())
     }
 
-    pub fn build_definitions(&self, subscriber: Option<Subscriber>) -> Definitions {
-        self.definitions
-            .build_definitions(&self.declared_names, subscriber, |it| self.row_security_tables.contains_key(it))
+    pub fn build_definitions(&self, subscriber: Option<Subscriber>) -> Result<Definitions> {
+        let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
+        self.definitions.build_definitions(scope, subscriber)
     }
 
     pub fn get_names(&self) -> &Names {
@@ -161,10 +178,7 @@ impl SchemaFile {
             self.declared_names.set_search_path(cursor)?;
             self.index_types();
             Ok(())
-        } else if cursor.is_empty()
-            || cursor.consume_any(SKIPPED_COMMANDS)
-            || self.definitions.apply_statement(check_semicolon(cursor)?, &self.declared_names)?
-        {
+        } else if cursor.is_empty() || self.apply_definition(cursor)? || cursor.consume_any(SKIPPED_COMMANDS) {
             Ok(())
         } else if cursor.consume_keywords("create") {
             cursor.consume_any(&["or replace", "unlogged"]);
@@ -184,6 +198,20 @@ impl SchemaFile {
         } else {
             Err(cursor.create_syntax_error("a schema statement such as CREATE TABLE"))
         }
+    }
+
+    /// Returns whether `statement` concerns a view, a function, a policy, a role or a privilege.
+    fn apply_definition(&mut self, statement: Cursor<'_>) -> Result<bool> {
+        if !statement.starts_with_any(SKIPPED_COMMANDS) {
+            check_semicolon(statement, TABLE_STATEMENTS)?;
+        }
+        let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
+        let is_applied = self.definitions.apply_statement(statement, scope)?;
+        if !is_applied {
+            let errors = [TABLE_STATEMENTS, ACCESS_STATEMENTS].map(|it| check_semicolon(statement, it).err());
+            self.definitions.access_errors.extend(errors.into_iter().flatten());
+        }
+        Ok(is_applied)
     }
 
     fn create_object(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
@@ -214,7 +242,9 @@ impl SchemaFile {
     fn create_table(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
         let is_optional = cursor.consume_keywords("if not exists");
         let location = cursor.get_location();
-        let name = self.declared_names.declare_table(&mut cursor)?;
+        let object_name = self.declared_names.declare_table(&mut cursor)?;
+        self.definitions.create_object(ObjectId::new_relation(&object_name));
+        let name = object_name.key;
         match self.find_table(&name) {
             Some(_) if is_optional => return Ok(()),
             Some(_) => bail!(location, "table \"{name}\" is already defined"),
@@ -262,16 +292,20 @@ impl SchemaFile {
         let is_optional = cursor.consume_keywords("if exists");
         cursor.consume_keywords("only");
         let location = cursor.get_location();
+        let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
+        let is_restricting =
+            ["enable row level security", "force row level security"].iter().any(|it| cursor.has_keywords(it));
+        let relation = match is_restricting && !is_optional {
+            true => self.definitions.read_restricted_table(&mut { cursor }, scope)?,
+            false => self.definitions.read_object(ObjectKind::Relation, &mut { cursor }, scope)?,
+        };
         let name = self.read_table_key(&mut cursor)?;
         for mut action in cursor.read_elements() {
+            relation.iter().for_each(|relation| self.definitions.alter_relation(relation, action));
             if action.starts_with_any(&["enable row level security"]) {
                 self.row_security_tables.insert(name.clone(), action.get_location());
             } else if action.starts_with_any(&["disable row level security"]) {
                 self.row_security_tables.remove(&name);
-            } else if action.starts_with_any(&["force row level security"]) {
-                self.definitions.forced_table_keys.insert(name.clone());
-            } else if action.starts_with_any(&["no force row level security"]) {
-                self.definitions.forced_table_keys.remove(&name);
             }
             let Some(index) = self.find_table(&name) else {
                 // `pg_dump` also alters sequences and views this way, and with `--clean`, tables that come later.
@@ -291,8 +325,16 @@ impl SchemaFile {
     }
 
     /// Accepts the `DROP` statements that precede the definitions in the output of `pg_dump --clean`.
-    fn check_drop(&self, mut cursor: Cursor<'_>) -> Result<()> {
-        if cursor.consume_any(&["table if exists", "table"]) {
+    fn check_drop(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        if cursor.has_keywords("cascade")
+            && cursor.consume_any(&["type if exists", "type", "domain if exists", "domain"])
+        {
+            let (location, name) = (cursor.get_location(), cursor.read_name_parts()?.join("."));
+            if self.user_types.contains_key(&name) {
+                let message = format!("dropping type \"{name}\" with CASCADE is not supported; remove its definition");
+                self.definitions.access_errors.push(SqlError::new(location, message));
+            }
+        } else if cursor.consume_any(&["table if exists", "table"]) {
             for mut element in cursor.read_elements() {
                 let location = element.get_location();
                 let name = self.read_table_key(&mut element)?;
@@ -312,19 +354,25 @@ fn skip_object(mut cursor: Cursor<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Returns `statement`, unless a missing semicolon hides a table or policy in it.
-fn check_semicolon(statement: Cursor<'_>) -> Result<Cursor<'_>> {
-    let mut cursor = statement;
-    if !cursor.starts_with_any(&["create table", "create unlogged", "alter table"]) {
-        cursor.read_token();
-        cursor.read_until(|cursor| cursor.starts_with_any(&["create table", "alter table", "create policy"]));
-        cursor.expect_end("\";\"")?;
+/// Fails if a missing semicolon hides one of `hidden_statements` in the statement at `cursor`.
+fn check_semicolon(mut cursor: Cursor<'_>, hidden_statements: &[&str]) -> Result<()> {
+    if cursor.starts_with_any(&["create table", "create unlogged", "alter table"]) {
+        return Ok(());
     }
-    Ok(statement)
+    cursor.read_token();
+    cursor.read_until(|cursor| cursor.starts_with_any(hidden_statements));
+    cursor.expect_end("\";\"")
 }
 
-/// Removes whitespace, comments and `psql` meta-commands, which extend from a backslash to the end of its line.
-fn strip_meta_commands(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+/// Removes whitespace, comments and `psql` meta-commands, which extend from a backslash to the end of its line. Appends an
+/// error to `errors` for each that is not known to be harmless.
+fn strip_meta_commands(mut tokens: Vec<TokenWithSpan>, errors: &mut Vec<SqlError>) -> Vec<TokenWithSpan> {
+    for pair in tokens.windows(2).filter(|pair| pair[0].token == Token::Backslash) {
+        if !Cursor::new(&pair[1..]).starts_with_any(SKIPPED_META_COMMANDS) {
+            let message = format!("the psql command \\{} is not run; write its effect as statements", pair[1].token);
+            errors.push(SqlError::new(pair[0].span.start, message));
+        }
+    }
     let mut meta_command_line = None;
     tokens.retain(|token| {
         if token.token == Token::Backslash {

@@ -49,14 +49,14 @@ impl DeclaredNames {
         Ok(())
     }
 
-    /// Reads the name of a new table, and returns its key. A repeated declaration returns the same key.
-    pub fn declare_table(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
+    /// Reads the name of a new table, which has its key. A repeated declaration returns the same key.
+    pub fn declare_table(&mut self, cursor: &mut Cursor<'_>) -> Result<ObjectName> {
         let table = declare_object(&mut self.names.tables, &self.stored_tables, &self.search_path, cursor)?;
         self.update_visibility(|name| name == table.name);
-        Ok(table.key)
+        Ok(table)
     }
 
-    /// As [`Self::declare_table`], for an enum or a domain.
+    /// Reads the name of a new enum or domain, and returns its key.
     pub fn declare_type(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
         let data_type = declare_object(&mut self.names.types, &[], &self.search_path, cursor)?;
         self.update_visibility(|name| name == data_type.name);
@@ -66,9 +66,12 @@ impl DeclaredNames {
     /// Reads the name of a new view or function.
     pub fn read_new_name(&self, cursor: &mut Cursor<'_>) -> Result<ObjectName> {
         let name = declare_object(&mut Vec::new(), &[], &self.search_path, cursor)?;
-        let mut schema_names = self.search_path.iter().map(String::as_str).chain([DEFAULT_SCHEMA_NAME]);
-        let is_visible = schema_names.any(|schema_name| schema_name == name.get_schema_name());
+        let is_visible = self.list_searched_schemas().contains(&name.get_schema_name());
         Ok(ObjectName { is_visible, schema: Some(name.get_schema_name().to_owned()), ..name })
+    }
+
+    pub fn list_searched_schemas(&self) -> Vec<&str> {
+        self.search_path.iter().map(String::as_str).chain([DEFAULT_SCHEMA_NAME]).collect()
     }
 
     /// Returns the key of the table that `parts` refers to, or else `parts` as text.

@@ -1,0 +1,312 @@
+//! Generated statements about roles, privileges, views, functions and policies, applied to PostgreSQL and to `schema.sql`.
+
+use std::sync::Arc;
+
+use livejoin_data::{Schema, Table};
+use livejoin_differential::{Grammar, Outcome, Random, TextRow, evaluate_query, expand_template};
+use livejoin_sql::{Application, ApplicationSource, Query};
+use livejoin_test_postgres::postgres::Client;
+use livejoin_test_postgres::{TestPostgres, query_text_rows};
+
+const FILE_COUNT: u64 = 120;
+const STATEMENTS_PER_FILE: usize = 12;
+
+const INITIAL_GRAMMAR: &Grammar = &[
+    (
+        "file",
+        &["ALTER ROLE postgres SUPERUSER; CREATE ROLE staff {option}; CREATE ROLE guests {option};
+        CREATE ROLE reader {option} {groups}; CREATE SCHEMA app;
+        CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE app.notes (id integer PRIMARY KEY);
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON notes USING (id < 6);
+        CREATE POLICY second ON notes AS RESTRICTIVE TO guests USING (id % 2 = 0);
+        CREATE VIEW titles {invoker} AS SELECT id FROM notes; CREATE VIEW app.titles {invoker} AS SELECT id FROM app.notes;
+        CREATE FUNCTION list_ids(integer) RETURNS SETOF integer LANGUAGE sql STABLE {security} AS 'SELECT id FROM public.notes';
+        CREATE FUNCTION app.list_ids(integer) RETURNS SETOF integer LANGUAGE sql STABLE AS 'SELECT id FROM public.titles';
+        GRANT USAGE ON SCHEMA app TO {grantee}; GRANT SELECT ON ALL TABLES IN SCHEMA public, app TO {grantee};"],
+    ),
+    ("option", &["", "", "", "", "NOINHERIT", "WITH LOGIN PASSWORD 'secret' CONNECTION LIMIT -1"]),
+    ("groups", &["", "IN ROLE staff", "IN GROUP guests, staff"]),
+    ("invoker", &["", "WITH (security_invoker)", "WITH (security_barrier, security_invoker = 'f')"]),
+    ("security", &["", "SECURITY DEFINER"]),
+    ("grantee", &["PUBLIC", "reader, staff", "reader, staff, guests", "GROUP staff"]),
+];
+
+const GRAMMAR: &Grammar = &[
+    (
+        "statement",
+        &[
+            "GRANT {role} TO {role} {admin}",
+            "REVOKE {role} FROM {role}",
+            "ALTER GROUP {role} {add} USER {role}",
+            "ALTER ROLE {role} {attribute}",
+            "GRANT pg_read_all_data TO {role}",
+            "GRANT {privilege} TO {grantee}",
+            "GRANT {privilege} TO {role} WITH GRANT OPTION",
+            "REVOKE {privilege} FROM {grantee}",
+            "REVOKE GRANT OPTION FOR {privilege} FROM {role} CASCADE",
+            "ALTER DEFAULT PRIVILEGES {scope} GRANT SELECT ON TABLES TO {grantee}",
+            "ALTER DEFAULT PRIVILEGES {scope} REVOKE ALL ON FUNCTIONS FROM PUBLIC",
+            "ALTER TABLE {table} {action}",
+            "ALTER TABLE {table} {action}, {action}",
+            "ALTER {kind} {view} {view_action}",
+            "ALTER {kind} {view} {view_action}",
+            "ALTER {kind} {view} {view_action}, {view_action}",
+            "ALTER FUNCTION {function} {function_action}",
+            "ALTER FUNCTION {function} {function_action}",
+            "CREATE OR REPLACE VIEW {view} {invoker} AS SELECT id FROM {table}",
+            "DROP VIEW public.titles; CREATE VIEW public.titles {invoker} AS SELECT id FROM {table}",
+            "DROP FUNCTION {function} {cascade}",
+            "DROP FUNCTION public.list_ids; {create_function}",
+            "{create_function}",
+            "CREATE POLICY {policy} ON {table} {policy_kind} TO {grantee} USING ({condition})",
+            "CREATE POLICY {policy} ON {table} {policy_kind} TO {grantee} USING ({condition})",
+            "ALTER POLICY {policy} ON {table} TO {grantee}",
+            "DROP POLICY {policy} ON {table}",
+            "SET search_path = app, public; {statement}; RESET search_path",
+            "GRANT CREATE ON SCHEMA public TO staff; DROP VIEW public.titles;
+             SET ROLE staff; CREATE VIEW public.titles AS SELECT id FROM public.notes; RESET ROLE;
+             GRANT SELECT ON public.titles TO reader",
+        ],
+    ),
+    ("role", &["reader", "reader", "staff", "guests"]),
+    ("grantee", &["PUBLIC", "{role}", "{role}, {role}"]),
+    ("admin", &["", "WITH ADMIN OPTION"]),
+    ("add", &["ADD", "DROP"]),
+    ("attribute", &["BYPASSRLS", "NOBYPASSRLS", "WITH NOSUPERUSER NOLOGIN", "SET work_mem = '1MB'", "NOINHERIT"]),
+    (
+        "privilege",
+        &[
+            "SELECT ON {table}",
+            "ALL ON TABLE {view}, {table}",
+            "SELECT (id), UPDATE ON {table}",
+            "USAGE ON SCHEMA app",
+            "EXECUTE ON FUNCTION {function}",
+            "ALL ON ALL FUNCTIONS IN SCHEMA public",
+        ],
+    ),
+    ("scope", &["", "IN SCHEMA public", "FOR ROLE postgres IN SCHEMA app", "FOR ROLE staff"]),
+    ("table", &["notes", "public.notes", "app.notes"]),
+    ("view", &["titles", "public.titles", "app.titles"]),
+    ("function", &["list_ids", "list_ids(int4)", "public.list_ids(IN number int)", "app.list_ids(integer)"]),
+    ("kind", &["VIEW", "TABLE", "TABLE IF EXISTS"]),
+    ("action", &["{switch} ROW LEVEL SECURITY", "{switch} ROW LEVEL SECURITY", "OWNER TO {role}"]),
+    ("switch", &["ENABLE", "ENABLE", "DISABLE", "FORCE", "FORCE", "NO FORCE"]),
+    (
+        "view_action",
+        &["SET (security_invoker = on)", "SET (security_invoker = no)", "RESET (security_invoker)", "OWNER TO {role}"],
+    ),
+    ("function_action", &["SECURITY DEFINER", "EXTERNAL SECURITY INVOKER STRICT", "OWNER TO {role}", "COST 5"]),
+    (
+        "create_function",
+        &[
+            "CREATE OR REPLACE FUNCTION public.list_ids(int) RETURNS SETOF integer LANGUAGE sql STABLE {security} {body}",
+        ],
+    ),
+    ("security", &["", "SECURITY DEFINER"]),
+    (
+        "body",
+        &[
+            "AS 'SELECT id FROM public.notes'",
+            "AS 'SELECT id FROM app.notes'",
+            "BEGIN ATOMIC SELECT id FROM {table}; END",
+        ],
+    ),
+    ("invoker", &["", "WITH (security_invoker = true)"]),
+    ("cascade", &["", "CASCADE"]),
+    ("policy", &["first", "second", "third"]),
+    ("policy_kind", &["", "FOR SELECT", "AS RESTRICTIVE", "FOR DELETE"]),
+    ("condition", &["id % 3 = 0", "id % 5 < 3", "id % 10 > 1"]),
+];
+
+/// Most of them reach a table twice, under different roles.
+const QUERIES: [&str; 6] = [
+    "SELECT id FROM notes",
+    "SELECT id FROM app.titles",
+    "SELECT id FROM app.list_ids(1) id",
+    "SELECT id FROM notes UNION ALL SELECT id + 100 FROM titles",
+    "SELECT id FROM notes UNION ALL SELECT id + 100 FROM list_ids(1) id",
+    "SELECT id FROM titles UNION ALL SELECT id + 100 FROM list_ids(1) id",
+];
+
+const INSERTS: &str =
+    "INSERT INTO notes SELECT generate_series(1, 8); INSERT INTO app.notes SELECT generate_series(11, 18)";
+
+/// PostgreSQL's result, and the query at the newest cluster version and at version 12.
+type QueryState = (Vec<TextRow>, Arc<Query>, Arc<Query>);
+
+fn list_rows(table: &Table) -> Vec<TextRow> {
+    let ids = if table.name == "notes" { 1..=8 } else { 11..=18 };
+    ids.map(|id| vec![Some(id.to_string())]).collect()
+}
+
+fn sort_rows(mut rows: Vec<TextRow>) -> Vec<TextRow> {
+    rows.sort();
+    rows
+}
+
+/// Returns the result of each query for the subscriber role, or `None` if PostgreSQL refuses it. A transaction must be open.
+fn fetch_results(client: &mut Client) -> [Option<Vec<TextRow>>; QUERIES.len()] {
+    QUERIES.map(|sql| {
+        let rows = query_text_rows(client, &format!("SAVEPOINT query; SET LOCAL ROLE reader; {sql}"));
+        client.batch_execute("ROLLBACK TO query; RELEASE query").unwrap();
+        rows.ok().map(sort_rows)
+    })
+}
+
+/// Returns a generated statement that PostgreSQL has accepted. A transaction must be open.
+fn execute_statement(client: &mut Client, random: &mut Random) -> String {
+    let is_accepted = |sql: &String| {
+        let result = client.batch_execute(&format!("SAVEPOINT statement; {sql}; RELEASE statement"));
+        result.is_ok() || client.batch_execute("ROLLBACK TO statement; RELEASE statement").is_err()
+    };
+    std::iter::repeat_with(|| expand_template(GRAMMAR, "{statement}", random)).find(is_accepted).unwrap() + ";\n"
+}
+
+/// Opens a transaction, and returns the statements of its schema.
+fn create_schema(client: &mut Client, random: &mut Random) -> String {
+    let schema_sql = expand_template(INITIAL_GRAMMAR, "{file}\n", random);
+    client.batch_execute(&format!("BEGIN; {schema_sql} {INSERTS}")).unwrap();
+    schema_sql
+}
+
+fn compile_schema(schema_sql: &str) -> Result<Arc<Schema>, String> {
+    let config_toml = Some("[row_level_security]\nrole = \"reader\"".to_owned());
+    let source = ApplicationSource { schema_sql: schema_sql.to_owned(), queries_sql: String::new(), config_toml };
+    Application::compile(&source, None)
+        .map(|application| application.get_schema().clone())
+        .map_err(|error| error.message)
+}
+
+fn compile_query(schema: Arc<Schema>, sql: &str) -> Option<Arc<Application>> {
+    Application::compile_queries(schema, &format!("-- name: result\n{sql}")).ok().map(Arc::new)
+}
+
+/// Returns the number of queries that both systems answer.
+fn compare_results(client: &mut Client, schema: &Arc<Schema>, schema_sql: &str) -> usize {
+    let mut answer_count = 0;
+    for (sql, expected) in QUERIES.into_iter().zip(fetch_results(client)) {
+        let actual =
+            compile_query(schema.clone(), sql).map(|application| match evaluate_query(&application, list_rows) {
+                Outcome::Rows(rows) => sort_rows(rows),
+                outcome => panic!("{sql}: {outcome:?}"),
+            });
+        assert_eq!(actual, expected, "{sql}\n{schema_sql}");
+        answer_count += usize::from(actual.is_some());
+    }
+    answer_count
+}
+
+/// Calls `check` after each statement that `schema.sql` accepts, with the number of statements before it.
+fn visit_schemas(mut check: impl FnMut(&mut Client, &Arc<Schema>, &str, usize)) {
+    let server = TestPostgres::start();
+    let mut client = server.connect();
+    for seed in 0..FILE_COUNT {
+        let random = &mut Random::new(seed);
+        let mut schema_sql = create_schema(&mut client, random);
+        for index in 0..STATEMENTS_PER_FILE {
+            match compile_schema(&schema_sql) {
+                Ok(schema) => check(&mut client, &schema, &schema_sql, index),
+                Err(message) => {
+                    assert!(["NOINHERIT", "CASCADE", "qualify it"].iter().any(|it| message.contains(it)), "{message}");
+                    break;
+                }
+            }
+            schema_sql += &execute_statement(&mut client, random);
+        }
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+}
+
+#[test]
+fn match_postgres_after_each_generated_statement_or_refuse_the_file() {
+    let mut answer_count = 0;
+    visit_schemas(|client, schema, schema_sql, _| answer_count += compare_results(client, schema, schema_sql));
+    assert!(
+        answer_count * 2 > FILE_COUNT as usize * STATEMENTS_PER_FILE * QUERIES.len(),
+        "only {answer_count} answers"
+    );
+}
+
+#[test]
+fn change_the_identity_of_a_query_with_its_result() {
+    let (mut previous_states, mut change_count) = (Vec::<Option<QueryState>>::new(), 0);
+    visit_schemas(|client, schema, schema_sql, index| {
+        let released_schema = Arc::new(Schema { cluster_version: 12, ..Schema::clone(schema) });
+        let compile_both = |(sql, rows): (&str, Option<_>)| {
+            let compile = |schema: &Arc<Schema>| Some(compile_query(schema.clone(), sql)?.list_queries()[0].clone());
+            Some((rows?, compile(schema)?, compile(&released_schema)?))
+        };
+        let states = Vec::from_iter(QUERIES.into_iter().zip(fetch_results(client)).map(compile_both));
+        for (old_state, new_state) in previous_states.iter().zip(&states).filter(|_| index > 0) {
+            let (Some((old_rows, old_query, old_released)), Some((rows, query, released))) = (old_state, new_state)
+            else {
+                continue;
+            };
+            if old_rows != rows {
+                change_count += 1;
+                let keeps_views =
+                    released.fingerprint == old_released.fingerprint && released.has_same_plan(old_released);
+                assert!(!keeps_views && query.fingerprint != old_query.fingerprint, "{}\n{schema_sql}", query.name);
+            }
+        }
+        previous_states = states;
+    });
+    assert!(change_count > FILE_COUNT, "only {change_count} results changed");
+}
+
+#[test]
+fn match_postgres_with_the_dump_of_a_generated_schema() {
+    for seed in 0..3 {
+        let (server, random) = (TestPostgres::start(), &mut Random::new(seed));
+        let mut client = server.connect();
+        create_schema(&mut client, random);
+        (0..STATEMENTS_PER_FILE).for_each(|_| _ = execute_statement(&mut client, random));
+        client.batch_execute("COMMIT; BEGIN").unwrap();
+        let dump =
+            server.run_program("pg_dumpall", &["--roles-only"]) + &server.run_program("pg_dump", &["-s", "--clean"]);
+        compare_results(&mut client, &compile_schema(&dump).unwrap(), &dump);
+    }
+}
+
+#[test]
+fn follow_the_inherit_option_of_a_membership() {
+    let initial_sql = "CREATE ROLE reader; CREATE ROLE staff; CREATE TABLE notes (id integer PRIMARY KEY);
+        GRANT SELECT ON notes TO staff;";
+    for (statements, is_readable) in [
+        ("", false),
+        ("GRANT staff TO reader WITH SET FALSE, INHERIT TRUE GRANTED BY postgres", true),
+        ("GRANT staff TO reader WITH INHERIT FALSE", false),
+        ("GRANT staff TO reader WITH INHERIT FALSE; GRANT staff TO reader", false),
+        ("GRANT staff TO reader; REVOKE INHERIT OPTION FOR staff FROM reader", false),
+        ("GRANT staff TO reader; REVOKE SET OPTION FOR staff FROM reader", true),
+    ] {
+        let schema = compile_schema(&format!("{initial_sql}{statements}")).unwrap();
+        assert_eq!(compile_query(schema, QUERIES[0]).is_some(), is_readable, "{statements}");
+    }
+}
+
+#[test]
+fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber_role() {
+    let initial_sql = "CREATE TABLE notes (id integer PRIMARY KEY); CREATE VIEW titles AS SELECT id FROM notes;
+        CREATE FUNCTION secure_tables() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+        CREATE FUNCTION is_open() RETURNS boolean RETURN true; CREATE POLICY first ON notes USING (is_open());\n";
+    for statements in [
+        "ALTER ROLE staff RENAME TO reader",
+        "CREATE ROLE reader UNKNOWN_OPTION",
+        "REVOKE SELECT ON notes FROM reader GRANTED BY staff CASCADE CONSTRAINTS",
+        "REVOKE SELECT ON notes FROM staff reader",
+        "REASSIGN OWNED BY staff TO reader",
+        "ALTER TABLE titles RENAME TO old_titles",
+        "ALTER TABLE ntoes ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY second ON public.ntoes AS RESTRICTIVE USING (false)",
+        "DROP FUNCTION is_open CASCADE",
+        "SELECT secure_tables()",
+        "COMMENT ON TABLE notes IS '' REVOKE ALL ON notes FROM reader",
+        "\\i policies.sql",
+    ] {
+        let schema_sql = format!("{initial_sql}{statements}");
+        assert!(compile_schema(&schema_sql).is_err(), "{statements}");
+        let source = ApplicationSource { schema_sql, ..ApplicationSource::default() };
+        Application::compile(&source, None).unwrap_or_else(|error| panic!("{statements}: {error}"));
+    }
+}
