@@ -23,6 +23,10 @@ pub struct NameLookups {
     pub roles: BTreeSet<String>,
     /// The keys are results of [`truncate_name`].
     pub identifiers: BTreeMap<String, NamedObjects>,
+    /// The text of each view, policy and parsed body, by a hash of what it was printed from. PostgreSQL cannot print one
+    /// again while a table that it names is locked.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub printed_texts: BTreeMap<String, String>,
 }
 
 /// The objects that have one name. Each is listed by its schema, also if livejoin cannot use it.

@@ -11,7 +11,9 @@ use serde_json::json;
 use crate::collation::TextCatalog;
 use crate::column_swaps::{RowVersionCounts, count_row_versions, mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
-use crate::definitions::{fill_template, format_name_array, read_definitions};
+use crate::definitions::{
+    build_locked_relations_sql, fill_template, format_name_array, has_locked_text, read_definitions,
+};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::{Generation, KnownExpressions};
@@ -178,13 +180,13 @@ fn format_table_bindings(schema: &Schema) -> String {
 }
 
 impl Catalog {
-    /// Waits for locked tables only if a query of `source` reads a generated column of one.
+    /// Waits for locked tables only if a query of `source` reads a generated column of one, or a definition that names one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
         Self::read_scope(connection, publication, source, None, CatalogScope::AllTables, None).await
     }
 
-    /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing. Without
-    /// `known_expressions`, it waits as `read` does.
+    /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing, and the
+    /// definitions that name such a table are from `deployed`, or missing. Without `known_expressions`, it waits as `read` does.
     ///
     /// The unqualified table names of `deployed` keep their schemas. Without `deployed`, the result only shows whether the
     /// queries compile: see `read_settings`.
@@ -200,7 +202,7 @@ impl Catalog {
         let expressions = known_expressions.unwrap_or(&no_expressions);
         let catalog = Self::query_catalog(connection, publication, source, deployed, scope, Some(expressions)).await?;
         if known_expressions.is_none()
-            && catalog.tables.iter().any(CatalogTable::has_locked_expression)
+            && (catalog.tables.iter().any(CatalogTable::has_locked_expression) || has_locked_text(&catalog.definitions))
             && Mapping::build_partial(catalog.clone(), source, &Schema::default())?.lacks_locked_expression()
         {
             return Self::query_catalog(connection, publication, source, deployed, scope, None).await;
@@ -208,7 +210,7 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// Without `known_expressions`, it waits for every locked table that has a generated column.
+    /// Without `known_expressions`, it waits for every locked table that has a generated column or occurs in a definition.
     async fn query_catalog(
         connection: &mut Connection,
         publication: &SlotName,
@@ -217,7 +219,8 @@ impl Catalog {
         scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
-        let (mut definitions, identifiers) = read_definitions(connection, source).await?;
+        let (mut definitions, identifiers) =
+            read_definitions(connection, source, deployed, known_expressions.is_some()).await?;
         let source = &source.include_definitions(&definitions);
         // A query that does not compile may have read these through a definition that is gone.
         let deployed_tables = deployed.iter().flat_map(|schema| &schema.names).flat_map(|names| &names.tables);
@@ -225,7 +228,7 @@ impl Catalog {
         names.extend(deployed_tables.map(|table| [table.get_schema_name().to_owned(), table.name.clone()]));
         let names = serde_json::to_string(&names).expect("the names are strings");
         let values = [
-            (":skips_locked", known_expressions.is_some().to_string()),
+            (":locked_relations", build_locked_relations_sql(known_expressions.is_some())),
             (":has_all_tables", (scope == CatalogScope::AllTables).to_string()),
             (":identifiers", format_name_array(&identifiers)),
             (":searched_schemas", format_name_array(definitions.list_query_schemas())),

@@ -27,8 +27,7 @@ WITH publication AS (
     ORDER BY relname, (nspname, relname) NOT IN (TABLE bound), rank
 ), locked (oid) AS (
     -- `pg_get_expr` would wait for these.
-    SELECT relation FROM pg_locks WHERE :skips_locked AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    :locked_relations
 ), event_trigger (revision) AS (
     :event_trigger_revision
 )

@@ -2,11 +2,30 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{Definitions, NameLookups, ObjectKind, expand_search_path, is_builtin_function, truncate_name};
+use livejoin_data::{
+    Definitions, NameLookups, ObjectKind, Schema, expand_search_path, is_builtin_function, truncate_name,
+};
 use livejoin_sql::{ApplicationSource, list_identifiers, list_query_identifiers};
 
 use crate::connection::{Connection, quote_literal};
 use crate::error::{Result, SourceError};
+
+/// The problem of a definition whose text is unknown. Its queries wait instead of failing.
+pub(crate) const LOCKED_PROBLEM: &str = "it cannot be read while a table or view that it names is locked";
+
+/// Returns a query for the ids of the relations whose lock a reader would wait for. It has no rows unless `skips_locked`.
+pub(crate) fn build_locked_relations_sql(skips_locked: bool) -> String {
+    format!(
+        "SELECT relation FROM pg_locks WHERE {skips_locked} AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
+    )
+}
+
+/// Returns whether one of `definitions` has `LOCKED_PROBLEM`.
+pub(crate) fn has_locked_text(definitions: &Definitions) -> bool {
+    let function_problems = definitions.functions.iter().filter_map(|function| function.problem.as_ref());
+    definitions.relation_problems.iter().map(|it| &it.problem).chain(function_problems).any(|it| it == LOCKED_PROBLEM)
+}
 
 /// Replaces each placeholder of `template` once, so that no value is searched for another placeholder.
 pub(crate) fn fill_template(template: &str, values: &[(&str, String)]) -> String {
@@ -38,20 +57,49 @@ fn list_definition_identifiers(definitions: &Definitions) -> BTreeSet<String> {
     identifiers
 }
 
+/// Returns the identifiers of the queries, without those that no object can have because the server cannot encode them.
+async fn list_encodable_identifiers(connection: &mut Connection, queries_sql: &str) -> Result<BTreeSet<String>> {
+    let mut identifiers = list_query_identifiers(queries_sql);
+    identifiers.retain(|identifier| !identifier.contains('\0'));
+    if identifiers.iter().all(|identifier| identifier.is_ascii()) {
+        return Ok(identifiers);
+    }
+    let sql = "SELECT coalesce(CASE WHEN getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII') THEN to_json(ARRAY(
+        SELECT name FROM (
+            SELECT nspname FROM pg_namespace UNION ALL SELECT relname FROM pg_class
+            UNION ALL SELECT proname FROM pg_proc UNION ALL SELECT typname FROM pg_type) names (name)
+        WHERE name !~ '^[[:ascii:]]*$')) END, 'null')";
+    let Some(names) = connection.query_json::<Option<Vec<String>>>(sql).await? else { return Ok(identifiers) };
+    let is_named = |name: &String| identifiers.iter().any(|it| truncate_name(it) == truncate_name(name));
+    Ok(identifiers.iter().filter(|it| it.is_ascii()).cloned().chain(names.into_iter().filter(is_named)).collect())
+}
+
 /// Looks up each identifier of the queries of `source`, and then those of the definitions that it finds, until none is
 /// new. Returns the definitions and those identifiers.
+///
+/// With `skips_locked`, a definition that names a locked relation has its text of `deployed`, or else `LOCKED_PROBLEM`.
 pub(crate) async fn read_definitions(
     connection: &mut Connection,
     source: &ApplicationSource,
+    deployed: Option<&Schema>,
+    skips_locked: bool,
 ) -> Result<(Definitions, BTreeSet<String>)> {
     let mut subscriber = source.parse_subscriber()?;
     let template = remove_comments(include_str!("definitions.sql"));
     let role_sql = subscriber.as_ref().map_or("NULL".to_owned(), |it| quote_literal(&it.role)) + "::name";
-    let mut identifiers = list_query_identifiers(&source.queries_sql);
+    let known_texts = deployed.and_then(|schema| Some(&schema.definitions.lookups.as_ref()?.printed_texts));
+    let known_texts_sql = quote_literal(&serde_json::json!(known_texts).to_string()) + "::jsonb";
+    let mut identifiers = list_encodable_identifiers(connection, &source.queries_sql).await?;
     // Most databases have the default search path, and need no second round for it.
     identifiers.extend(expand_search_path("\"$user\", public", subscriber.as_ref().map_or("", |it| &it.role)));
     loop {
-        let values = [(":identifiers", format_name_array(&identifiers)), (":role", role_sql.clone())];
+        let values = [
+            (":identifiers", format_name_array(&identifiers)),
+            (":role", role_sql.clone()),
+            (":locked_relations", build_locked_relations_sql(skips_locked)),
+            (":locked_problem", quote_literal(LOCKED_PROBLEM)),
+            (":known_texts", known_texts_sql.clone()),
+        ];
         let mut definitions: Definitions = connection.query_json(&fill_template(&template, &values)).await?;
         if let Some(subscriber) = &mut subscriber {
             let message = format!("role \"{}\" of [row_level_security] does not exist", subscriber.role);

@@ -52,14 +52,28 @@ WITH RECURSIVE namespace AS (
     FROM relation c JOIN pg_rewrite r ON ev_class = c.oid WHERE relkind = 'v' AND ev_type = '1'
     UNION ALL SELECT 'pg_policy'::regclass, oid, polrelid, polqual::text
     FROM pg_policy WHERE oid IN (SELECT policy_id FROM applied_policy)
-    UNION ALL SELECT 'pg_proc'::regclass, oid, NULL, concat(prosqlbody, proargdefaults)
+    UNION ALL SELECT 'pg_proc'::regclass, oid, NULL, concat(proname, proargnames, prosqlbody, proargdefaults)
     FROM function WHERE prokind = 'f' AND lanname = 'sql' AND (prosqlbody IS NOT NULL OR proargdefaults IS NOT NULL)
+), locked (oid) AS (
+    :locked_relations
 ), printed AS MATERIALIZED (
-    SELECT parsed.*, CASE class_id
-        WHEN 'pg_rewrite'::regclass THEN rtrim(pg_get_viewdef(relation_id), ';')
-        WHEN 'pg_policy'::regclass THEN (SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE oid = id)
-        ELSE pg_get_function_sqlbody(id) END AS text
-    FROM parsed
+    -- Printing locks each relation that the tree names. A rename changes the text, but not the tree.
+    SELECT parsed.*, is_locked, revision, CASE
+        WHEN is_locked THEN :known_texts ->> revision
+        WHEN class_id = 'pg_rewrite'::regclass THEN rtrim(pg_get_viewdef(relation_id), ';')
+        WHEN class_id = 'pg_policy'::regclass THEN (SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE oid = id)
+        ELSE coalesce(pg_get_function_sqlbody(id), '') END AS text
+    FROM parsed, LATERAL (
+        SELECT bool_or(refclassid = 'pg_class'::regclass AND refobjid IN (TABLE locked)),
+            encode(sha256(textsend(concat(tree, string_agg(concat(
+                (pg_identify_object(refclassid, refobjid, 0)).identity,
+                ARRAY(SELECT attname FROM pg_attribute
+                    WHERE refclassid = 'pg_class'::regclass AND attrelid = refobjid AND attnum > 0 ORDER BY attnum),
+                ARRAY(SELECT enumlabel FROM pg_type t JOIN pg_enum e ON enumtypid IN (t.oid, typelem)
+                    WHERE refclassid = 'pg_type'::regclass AND t.oid = refobjid ORDER BY e.oid)
+            ), ' ' ORDER BY refclassid, refobjid)))), 'hex')
+        FROM (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE classid = class_id AND objid = id) used
+    ) state (is_locked, revision)
 ), printed_problem (class_id, id, relation_id, problem) AS (
     -- The text does not name the operator behind `IS DISTINCT FROM`, `NULLIF`, `CASE` or `USING`, or the function of a cast.
     SELECT class_id, id, relation_id, 'it uses the user-defined ' || min(description)
@@ -77,13 +91,17 @@ WITH RECURSIVE namespace AS (
             AND source_type.typtype = 'e' AND castfunc <> 0
             AND text ~ CASE casttarget WHEN 'json'::regtype THEN 'json\w*\(' WHEN 'text'::regtype THEN '\|\|' END
     ) used (description)
-    GROUP BY class_id, id, relation_id
+    WHERE text IS NOT NULL GROUP BY class_id, id, relation_id
+    -- Without a lock, the object was dropped after the snapshot, which the next catalog check finds.
+    UNION ALL SELECT class_id, id, relation_id, CASE WHEN is_locked THEN :locked_problem ELSE 'it was dropped' END
+    FROM printed WHERE text IS NULL
 )
 SELECT json_build_object(
     'subscriber', (SELECT json_build_object('role', rolname, 'setting_claims', '{}'::json) FROM role WHERE rolname = :role),
     'lookups', json_build_object(
         'source_role', current_user,
         'search_path', (SELECT reset_val FROM pg_settings WHERE name = 'search_path'),
+        'printed_texts', (SELECT coalesce(json_object_agg(revision, text), '{}') FROM printed WHERE text <> ''),
         'roles', ARRAY(SELECT rolname FROM role),
         'identifiers', (
             SELECT json_object_agg(identifier, json_build_object(
@@ -104,11 +122,10 @@ SELECT json_build_object(
         SELECT json_build_object(
             'name', name,
             'owner', view_owner,
-            'query', text,
+            'query', coalesce(text, ''),
             'column_names', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum))
         FROM relation c JOIN printed ON class_id = 'pg_rewrite'::regclass AND relation_id = c.oid
-        -- The text is NULL if the view was dropped after the snapshot, which the next catalog check finds.
-        WHERE text IS NOT NULL ORDER BY nspname, relname),
+        ORDER BY nspname, relname),
     'relation_problems', ARRAY(
         SELECT json_build_object('relation', name, 'policy_name', polname, 'problem', problem)
         FROM printed_problem JOIN relation c ON c.oid = relation_id

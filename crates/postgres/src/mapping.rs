@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::catalog::{Catalog, CatalogColumn, CatalogTable, Publication};
 use crate::collation::TextCatalog;
 use crate::connection::quote_identifier;
+use crate::definitions::LOCKED_PROBLEM;
 use crate::error::{Result, SourceError};
 use crate::generated::compile_generation_expression;
 use crate::indexed_columns::list_key_columns;
@@ -153,9 +154,17 @@ impl Mapping {
         })
     }
 
-    /// Returns whether a table's problem may end with a lock that hides its generation expression.
+    /// Returns whether a table's problem may end with a lock that hides its generation expression, or a query's
+    /// refusal with one that hides a definition.
     pub fn lacks_locked_expression(&self) -> bool {
         self.tables.iter().any(|mapping| mapping.problem.is_some() && mapping.upstream.has_locked_expression())
+            || !self.list_locked_names().is_empty()
+    }
+
+    /// Returns those of `list_refused_names` whose cause is a definition that a lock keeps from being read.
+    pub fn list_locked_names(&self) -> BTreeSet<String> {
+        let refused_queries = self.application.list_refused_queries().iter();
+        refused_queries.filter(|it| it.cause.message.contains(LOCKED_PROBLEM)).map(|it| it.name.clone()).collect()
     }
 
     pub fn list_refused_names(&self) -> BTreeSet<String> {

@@ -16,6 +16,7 @@ mod faults;
 mod freshness;
 mod generated;
 mod leases;
+mod locked_definitions;
 mod locks;
 mod migrations;
 mod name_collisions;

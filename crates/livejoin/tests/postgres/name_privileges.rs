@@ -200,6 +200,46 @@ fn refuse_a_call_only_if_postgres_may_select_an_unsupported_overload() {
 }
 
 #[test]
+fn refuse_an_overload_of_a_built_in_function_for_the_row_of_a_table() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} GRANT SELECT ON items TO member; CREATE FUNCTION to_json(items) RETURNS json RETURN '0'::json"
+    ));
+    let sql = "SELECT to_json(items) FROM items";
+    check_query(&database.server.get_url(), sql, Some("user-defined function to_json(items)"));
+}
+
+#[test]
+fn return_to_the_deployed_schema_of_a_table_once_the_role_may_use_it_again() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} CREATE SCHEMA member CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO member.items VALUES (7);
+        GRANT USAGE ON SCHEMA member TO member; GRANT SELECT ON member.items TO member;
+        CREATE TABLE teams (team_id bigint PRIMARY KEY); GRANT SELECT ON teams TO member"
+    ));
+    let cluster = start_cluster_with(&database, &["SELECT id FROM items", "SELECT 1 FROM teams"], &[]);
+    for (id, (migration, expected_rows)) in [
+        ("REVOKE USAGE ON SCHEMA member FROM member", &["[1]", "[2]"][..]),
+        ("GRANT USAGE ON SCHEMA member TO member", &["[7]"]),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let version = commit_mutation(&database, &cluster, id, migration);
+        let response = query_with_params(&cluster, 0, &json!({}), &json!({"sub": "1"}), &version);
+        assert_eq!(sort_rows(&response["rows"]), expected_rows, "{migration}");
+    }
+}
+
+#[test]
+fn look_up_only_the_identifiers_that_the_database_can_encode() {
+    let database = Database::start("");
+    database.execute("CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0");
+    let url = database.server.get_url().rsplit_once('/').unwrap().0.to_owned() + "/latin";
+    try_connect(&url).unwrap().batch_execute("CREATE TABLE grüße (id integer PRIMARY KEY, team_id bigint)").unwrap();
+    let (is_successful, output) = run_check(create_application("SELECT id AS 名前 FROM grüße").path(), &url);
+    assert!(is_successful, "{output}");
+}
+
+#[test]
 fn compute_a_generated_column_without_the_privileges_of_the_subscribers() {
     let database = Database::start(&format!(
         "{ITEMS_SQL} ALTER TABLE items ADD size integer GENERATED ALWAYS AS (length(secret)) STORED;

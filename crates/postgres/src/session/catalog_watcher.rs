@@ -162,7 +162,9 @@ impl CatalogWatcher {
         if *self.needed_relation_ids.borrow() != needed_ids {
             self.needed_relation_ids.send_replace(needed_ids);
         }
-        let refused_names = sources.current.list_refused_names();
+        // A query waits without a timeout for a lock that hides one of its definitions.
+        let locked_names = sources.current.list_locked_names();
+        let refused_names = &sources.current.list_refused_names() - &locked_names;
         let has_new_refusal = !refused_names.is_subset(&self.mapping.list_refused_names());
         self.refusal_timer.set_refused_queries(refused_names, Instant::now());
         let is_refusal_delayed = self.refusal_timer.is_refusal_delayed(config.migration_timeout, Instant::now());
@@ -180,7 +182,9 @@ impl CatalogWatcher {
             return Ok(());
         }
         self.mapping = sources.current.clone();
-        handle.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
+        handle
+            .call(move |ingest| ingest.set_sources(sources, is_refusal_delayed || !locked_names.is_empty()))
+            .await??;
         self.guard.replace_with(connection, guard).await
     }
 }

@@ -137,8 +137,9 @@ impl Session<'_> {
         let (successor, deployed_names) = (self.handle)
             .call(|ingest| (ingest.get_deployed_schema().create_empty_successor(), ingest.list_deployed_query_names()))
             .await?;
-        let Schema { names, settings, query_refusals, .. } = Schema::clone(previous.application.get_schema());
-        let unused_ids = Schema { names, settings, ..successor };
+        let Schema { names, settings, definitions, query_refusals, .. } =
+            Schema::clone(previous.application.get_schema());
+        let unused_ids = Schema { names, settings, definitions, ..successor };
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
         // A reload omits a locked table, so that the queries of the others continue.
         let no_expressions = (!is_strict).then(KnownExpressions::new);

@@ -179,7 +179,12 @@ impl<'a> Binder<'a> {
         let names = self.schema.names.as_ref().filter(|_| self.get_lookups().is_some() && context.is_query_text());
         let parts = match names.and_then(|names| names.find_table(parts)) {
             Some(_) if context.current_role.is_none() => return Ok(parts.to_vec()),
-            Some(table) => &table.list_qualified_parts()[..],
+            Some(table) => {
+                // The role may regain `USAGE` on the deployed schema.
+                let absent_schema = names.and_then(|names| names.absent_table_schemas.get(&table.name));
+                absent_schema.into_iter().for_each(|name| self.record_dependency(Dependency::Schema(name.clone())));
+                &table.list_qualified_parts()[..]
+            }
             None => parts,
         };
         let Some(schema_names) = self.look_up_name(context, ObjectKind::Relation, parts)? else {
