@@ -23,6 +23,9 @@ pub struct NameLookups {
     pub roles: BTreeSet<String>,
     /// The keys are results of [`truncate_name`].
     pub identifiers: BTreeMap<String, NamedObjects>,
+    /// By the key of a table: the columns that `schema.sql` omits. They still hide other names in a function's string body.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub undeclared_columns: BTreeMap<String, Vec<String>>,
     /// The text of each view, policy and parsed body, by a hash of what it was printed from. PostgreSQL cannot print one
     /// again while a table that it names is locked.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -391,7 +391,7 @@ fn build_schema(
 ) -> Result<Schema> {
     let (partition_column_name, partition_count) = source.parse_partitioning()?;
     let (mut tables, mut next_table_id) = (BTreeMap::new(), previous.next_table_id);
-    let mut unsupported = Vec::new();
+    let (mut unsupported, mut definitions) = (Vec::new(), catalog.definitions.clone());
     for upstream in &catalog.tables {
         let declared_name = upstream.sql_name.find_declaration(declarations);
         for object in &declarations.get_schema().unsupported {
@@ -405,6 +405,12 @@ fn build_schema(
         let declared = declared_name.and_then(|name| declarations.get_schema().find_table(name));
         if declared.is_none() && !source.schema_sql.is_empty() {
             continue;
+        }
+        if let (Some(declared), Some(lookups)) = (declared, &mut definitions.lookups) {
+            let names =
+                upstream.columns.iter().map(|it| it.name.clone()).filter(|it| declared.find_column(it).is_none());
+            let names = Some(Vec::from_iter(names)).filter(|it| !it.is_empty() && !definitions.functions.is_empty());
+            lookups.undeclared_columns.extend(names.map(|names| (upstream.name.clone(), names)));
         }
         let Some(mut table) = build_table(upstream, declared, &catalog.text, &mut unsupported) else { continue };
         table.id = previous.find_table(&table.name).map_or(next_table_id, |table| table.id);
@@ -431,7 +437,7 @@ fn build_schema(
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),
-        definitions: Arc::new(catalog.definitions.clone()),
+        definitions: Arc::new(definitions),
     })
 }
 

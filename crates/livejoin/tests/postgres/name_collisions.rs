@@ -90,6 +90,15 @@ impl Scenario {
             );
         }
         self.add_presence(0.6, "TABLE", schema, "items", "");
+        let table = format!("{schema}.{LONG_NAME}");
+        self.add_grant(0.6, &format!("SELECT ON {table}"), "team");
+        self.add_grant(0.4, &format!("SELECT (marker) ON {table}"), "member");
+        for actions in
+            [["OWNER TO postgres", "OWNER TO team"], ["NO FORCE ROW LEVEL SECURITY", "FORCE ROW LEVEL SECURITY"]]
+        {
+            let [off_sql, on_sql] = actions.map(|action| format!("ALTER TABLE {table} {action};"));
+            self.add_fact(0.4, off_sql, on_sql);
+        }
         for (probability, parameter) in [
             (if schema == "public" { 0.9 } else { 0.4 }, "integer"),
             (0.2, "bigint"),
@@ -121,6 +130,7 @@ impl Scenario {
             "CREATE VIEW probes.{name}_view AS SELECT probes.{name}() AS marker FROM probes.amounts;
             GRANT SELECT ON probes.{name}_view TO PUBLIC;"
         );
+        self.add_grant(0.8, &format!("EXECUTE ON FUNCTION probes.{name}"), "PUBLIC");
         let bodies = [
             format!("AS $$ SELECT {expression} $$"),
             format!("AS $$ SELECT marker FROM probes.{name}_view $$"),
@@ -140,7 +150,12 @@ impl Scenario {
         scenario.add_probes("relation", "(SELECT string_agg(marker, ', ' ORDER BY id) FROM items)");
         scenario.add_probes("function", "pick(1)");
         scenario.add_probes("type", "('low'::level < 'high')::text");
-        scenario.add_fact(0.9, "REVOKE team FROM member;".to_owned(), "GRANT team TO member;".to_owned());
+        // From PostgreSQL 16 on, a membership takes the attribute when it is granted.
+        let [off_sql, on_sql] = ["NOINHERIT", "INHERIT"]
+            .map(|attribute| format!("ALTER ROLE member {attribute}; REVOKE team FROM member; GRANT team TO member;"));
+        scenario.add_fact(0.85, off_sql, on_sql);
+        scenario.add_grant(0.15, "pg_read_all_data", "team");
+        scenario.add_grant(0.15, "pg_write_all_data", "helper");
         let [off_sql, on_sql] = ["postgres", "member"].map(|role| format!("ALTER DATABASE postgres OWNER TO {role};"));
         scenario.add_fact(0.4, off_sql, on_sql);
         // An unqualified table of a query's own text would keep the schema that it was deployed with.

@@ -240,6 +240,23 @@ fn look_up_only_the_identifiers_that_the_database_can_encode() {
 }
 
 #[test]
+fn let_a_column_that_the_schema_file_omits_hide_a_parameter() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} CREATE FUNCTION is_named(name text) RETURNS boolean LANGUAGE sql AS 'SELECT name = ''Bug'' FROM items';
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql SECURITY DEFINER AS 'SELECT * FROM items'"
+    ));
+    for (query_sql, is_accepted) in
+        [("SELECT is_named('other') FROM items", false), ("SELECT id FROM list_items()", true)]
+    {
+        let directory = create_directory(&[query_sql]);
+        let schema_sql = "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint);";
+        fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+        let (is_successful, output) = run_check(directory.path(), &database.server.get_url());
+        assert!(is_successful == is_accepted && output.contains("does not declare column") != is_accepted, "{output}");
+    }
+}
+
+#[test]
 fn compute_a_generated_column_without_the_privileges_of_the_subscribers() {
     let database = Database::start(&format!(
         "{ITEMS_SQL} ALTER TABLE items ADD size integer GENERATED ALWAYS AS (length(secret)) STORED;

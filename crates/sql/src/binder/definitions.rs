@@ -3,7 +3,7 @@
 //! A policy becomes a condition of the table's own block. An error is raised only for a row that passes every condition, so
 //! no expression of the query can report a value of a hidden row.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{ObjectName, Policy, Restriction, ViewDefinition};
 use sqlparser::ast::{self, BinaryOperator, Expr};
@@ -51,6 +51,8 @@ pub(super) struct Inlining<'a> {
     definition_count: usize,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
+    /// See [`Binder::add_undeclared_columns`]. Each has its error, and `*` skips it.
+    pub undeclared_columns: BTreeMap<Variable, String>,
     /// The start of each `SELECT *` within `EXISTS`, which reads no column, but needs the privileges for all.
     pub unread_wildcard_locations: BTreeSet<Location>,
 }

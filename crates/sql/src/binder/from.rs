@@ -255,6 +255,7 @@ impl Binder<'_> {
         self.table_references.push(reference.clone());
         let key = reference.list_primary_key(self.schema).pop_first().expect("a stored table has a primary key");
         let source = RowSource::Table { fields: columns.clone(), key };
+        self.add_undeclared_columns(&table.name, &mut columns);
         let relation = NamedRelation { name: relation_name, table_key, columns: columns.clone(), source };
         let namespace = Namespace { relations: vec![relation], columns };
         let mut block = Block::from(Item::Table(reference));

@@ -392,6 +392,9 @@ impl<'a> Binder<'a> {
         if let Some(column) = self.unsupported_columns.get(&variable) {
             return Err(SqlError::new(location, column));
         }
+        if let Some(message) = self.inlining.undeclared_columns.get(&variable) {
+            return Err(SqlError::new(location, message));
+        }
         self.check_column_privilege(variable, location)?;
         let reference = self.variables.build_reference(variable);
         Ok(match self.foreign_columns.get(&variable) {

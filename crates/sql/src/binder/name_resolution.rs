@@ -11,6 +11,7 @@ use livejoin_data::{
 use sqlparser::tokenizer::Token;
 
 use super::definitions::Context;
+use super::scope::NamedColumn;
 use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::names::parse_search_path;
@@ -191,6 +192,21 @@ impl<'a> Binder<'a> {
             return Ok(parts.to_vec());
         };
         Ok(Vec::from_iter(schema_names.first().zip(parts.last()).into_iter().flat_map(<[_; 2]>::from).cloned()))
+    }
+
+    /// In a string body, appends to `columns` those of the table `table_key` that `schema.sql` omits. A reference to one
+    /// then fails, instead of finding a parameter or an outer column.
+    pub(super) fn add_undeclared_columns(&mut self, table_key: &str, columns: &mut Vec<NamedColumn>) {
+        let context = &self.inlining.context;
+        let lookups = self.get_lookups().filter(|_| !context.is_parsed && !context.is_query_text());
+        for name in lookups.and_then(|lookups| lookups.undeclared_columns.get(table_key)).into_iter().flatten() {
+            if columns.iter().all(|column| column.name != *name) {
+                let variable = self.variables.create_variable(name, DataType::Unknown);
+                let message = format!("schema.sql does not declare column \"{name}\" of table \"{table_key}\"");
+                self.inlining.undeclared_columns.insert(variable, message);
+                columns.push(NamedColumn { name: name.clone(), variable });
+            }
+        }
     }
 
     /// `text` may have modifiers and array bounds.

@@ -251,6 +251,8 @@ impl ExpressionBinder<'_, '_> {
 
     fn expand_wildcard(&mut self, columns: &[NamedColumn], options: &WildcardAdditionalOptions) -> Result<Vec<Target>> {
         let location = options.wildcard_token.0.span.start;
+        let is_declared = |it: &&NamedColumn| !self.binder.inlining.undeclared_columns.contains_key(&it.variable);
+        let columns = &Vec::from_iter(columns.iter().filter(is_declared).cloned());
         if *options != WildcardAdditionalOptions::default() {
             bail!(location, "a modifier after * is not PostgreSQL syntax");
         }
