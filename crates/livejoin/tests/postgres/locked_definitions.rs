@@ -41,8 +41,8 @@ fn check_queries_beside_lock(
     if let Some(lock_holder) = lock_holder.take_if(|_| !are_definitions_known) {
         lock_holder.commit();
     }
-    for index in 1..QUERIES.len() {
-        assert_eq!(query_rows(&cluster, index, &version), expected_rows, "{}", QUERIES[index]);
+    for (index, sql) in QUERIES.iter().enumerate().skip(1) {
+        assert_eq!(query_rows(&cluster, index, &version), expected_rows, "{sql}");
     }
 }
 
