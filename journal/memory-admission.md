@@ -34,6 +34,16 @@ The review proposed to end the largest lane from 95% on. Resumes are admitted up
 no operator watches yet. So the eviction for a blocked join freed its own 16 MB, which unblocked it and reset the timer, and it read them again. Each hydration now has its own
 deadline, which a turn does not lift, and only one has a turn during a shortage. For the same reason, full evictions are 1 s apart even at 90%, where they used to run without a pause.
 
+**Ending a large tenant's views without demoting it.** One tenant opened 3,000 views of 500 rows on an engine of 512 MiB. Its ended views resumed at once, with a higher priority than the first
+results that they had made room for, so all four queries of another tenant were refused. Its own 2,250 refused fetches were still unanswered after 20 s, since a gateway sends 32 at a time, and each waited twice.
+Such a tenant now gets new views only below 75%, and after eight refusals its fetches do not wait.
+
+**Pausing every input at twice the limit of unmerged changes,** once that limit counted index entries. An import then delayed the single rows of another tenant by 4 s. A shortage of memory now
+pauses only the inputs above the average.
+
+**A window of changes per resumed input.** An import across 64 partitions then resumed with 64 windows at once, and took an engine of 512 MiB to 496 MiB. The inputs now share one window, and small
+records wait for eviction too. That case peaks at 337 MiB, and at 1,093 MiB in the previous release. Its history is then so short that its 200 pages are rebuilt about once per second.
+
 ## Results
 
 Single runs of a release build without LTO, on five cores of a busy machine, with budgets of 1 GiB.

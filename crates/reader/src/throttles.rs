@@ -11,7 +11,7 @@ use livejoin_data::InputId;
 
 use crate::reader::LogReader;
 
-/// A window has at most this many records, and about one part in `WINDOW_BYTES_DIVISOR` of `pending_bytes_max`.
+/// A window has at most this many records. All windows together have about one part in `WINDOW_BYTES_DIVISOR` of `pending_bytes_max`.
 const WINDOW_RECORD_COUNT_MAX: usize = 256;
 const WINDOW_BYTES_DIVISOR: usize = 32;
 
@@ -31,7 +31,7 @@ impl LogReader {
     }
 
     pub(crate) fn advance_windows(&mut self, now: Instant) {
-        let bytes_max = self.config.pending_bytes_max / WINDOW_BYTES_DIVISOR;
+        let bytes_max = self.config.pending_bytes_max / WINDOW_BYTES_DIVISOR / self.resumed_inputs.len().max(1);
         self.resumed_inputs.retain(|&input| {
             self.inputs.advance_window(input, WINDOW_RECORD_COUNT_MAX, bytes_max, |id| self.parts.await_part(id, now))
         });

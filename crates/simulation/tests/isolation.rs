@@ -158,6 +158,20 @@ fn refuse_a_resume_at_the_memory_budget_within_five_seconds() {
 }
 
 #[test]
+fn refuse_more_views_than_a_gateway_has_in_flight_within_five_seconds() {
+    let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let _reservations = simulation.cluster.exhaust_engine_memory(Priority::FirstResult);
+    let create_request = |id| json!({"id": id, "query": "board", "params": {"team_id": id}});
+    let (start, client) =
+        (simulation.get_time(), open_subscriptions(&mut simulation, 1, (0..250).map(create_request).collect()));
+    assert_eq!(wait_for_message(&mut simulation, client)["code"], "unavailable");
+    let delay = simulation.get_time() - start;
+    assert!(delay <= Duration::from_secs(5), "the refusals took {delay:?}");
+}
+
+#[test]
 fn queue_and_then_refuse_new_views_at_the_memory_budget() {
     let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
     let mut simulation = Simulation::new(config, 1);

@@ -1,6 +1,6 @@
 //! Keeps a bulk write from outrunning eviction.
 //!
-//! A merged row stays in memory until a sweep visits it. So while caches have no room in the pool, large records may add only a
+//! A merged row stays in memory until a sweep visits it. So while caches have no room in the pool, changes may add only a
 //! part of the free bytes per sweep. Each sweep ends the wait whether or not it has freed anything, so updates always proceed.
 
 use livejoin_cluster::{MemoryPool, Priority};

@@ -30,6 +30,10 @@ pub(super) struct MergeSchedule {
 }
 
 impl MergeSchedule {
+    pub fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
     /// An earlier request of `input` remains.
     pub fn request_merge(&mut self, input: InputId, due_at: Instant) {
         if self.requests.get(&input).is_none_or(|request| due_at < request.due_at) {

@@ -58,7 +58,8 @@ const COMPACTED_UPDATE_COUNT_MAX: usize = 1024;
 const KEPT_CHANGES_DIVISOR: usize = 4;
 /// A passive input collects the records of a bulk write for this time. Its first view would keep all their rows in memory.
 const BULK_MERGE_DELAY: Duration = Duration::from_secs(1);
-/// The history may take this many times the share of the pool that other buffers have, since plans need whole records.
+/// The history may take this many times the share of the pool that other buffers have, and index entries shorten it by at most
+/// this factor, since plans need whole records.
 const HISTORY_SHARE_FACTOR: usize = 3;
 
 /// Each size also falls with the free bytes of the memory pool.
@@ -238,7 +239,7 @@ impl Bases {
 
     /// Lowers `bytes_max` if the changes in the history occupy several times the bytes that it counts.
     pub fn limit_history_bytes(&self, dataflow: &Dataflow, bytes_max: usize) -> usize {
-        bytes_max.min(HISTORY_SHARE_FACTOR * self.get_change_bytes_max(dataflow))
+        (HISTORY_SHARE_FACTOR * self.get_change_bytes_max(dataflow)).clamp(bytes_max / HISTORY_SHARE_FACTOR, bytes_max)
     }
 
     /// Returns whether large records have to wait until eviction has freed the rows of the earlier ones.
@@ -266,10 +267,15 @@ impl Bases {
         input: InputId,
         record_bytes: usize,
     ) {
-        let should_pause = match record_bytes >= LARGE_RECORD_BYTES_MIN {
+        let unmerged_bytes = self.get_unmerged_bytes(dataflow);
+        let is_large = record_bytes >= LARGE_RECORD_BYTES_MIN;
+        let factor = if is_large { 1 } else { 2 };
+        let is_memory_short = match is_large {
             true => !self.has_room_for_large_records(dataflow, backlog, input),
-            false => self.get_unmerged_bytes(dataflow) / 2 > self.unwritten_bytes_max,
+            false => unmerged_bytes / factor > self.unwritten_bytes_max || self.is_awaiting_sweep(dataflow),
         };
+        let should_pause = unmerged_bytes / factor > self.config.unwritten_bytes_max
+            || (is_memory_short && self.has_large_share(dataflow, backlog, input, record_bytes));
         if should_pause && let Some(state) = self.states.get_mut(&input).filter(|state| !state.is_paused) {
             state.is_paused = true;
             self.paused_inputs.push_back(input);
@@ -580,6 +586,17 @@ impl Bases {
         let counted_bytes = (1 + dataflow.get_history_bytes() + self.get_unmerged_bytes(dataflow)) as f64;
         let counted_share = counted_bytes / (counted_bytes + dataflow.get_change_overhead_bytes() as f64);
         (self.memory_pool.limit_buffer_bytes(usize::MAX) as f64 * counted_share) as usize
+    }
+
+    /// Returns whether `input`, with a record of `record_bytes`, has at least the average of the inputs with unmerged changes. The
+    /// others are not the cause of a shortage.
+    fn has_large_share(&self, dataflow: &Dataflow, backlog: &Backlog, input: InputId, record_bytes: usize) -> bool {
+        let input_bytes = record_bytes
+            + dataflow.get_unmerged_bytes(input)
+            + self.states.get(&input).map_or(0, InputState::get_passive_bytes)
+            + self.running_merges.get_input_bytes(input);
+        let input_count = self.merge_schedule.get_request_count() + self.running_merges.get_input_count();
+        backlog.has_records(input) || input_bytes * input_count.max(1) >= self.get_unmerged_bytes(dataflow)
     }
 
     fn has_room_for_large_records(&self, dataflow: &Dataflow, backlog: &Backlog, input: InputId) -> bool {

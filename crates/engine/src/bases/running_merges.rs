@@ -29,6 +29,14 @@ impl RunningMerges {
         self.catch_up_bytes
     }
 
+    pub fn get_input_count(&self) -> usize {
+        self.queues.len()
+    }
+
+    pub fn get_input_bytes(&self, input: InputId) -> usize {
+        self.queues.get(&input).into_iter().flatten().map(|merge| merge.bytes).sum()
+    }
+
     pub fn start_merge(&mut self, input: InputId, parts: &[Bytes], is_catch_up: bool) {
         let merge = RunningMerge { bytes: parts.iter().map(Bytes::len).sum(), is_catch_up };
         *self.get_total_mut(&merge) += merge.bytes;

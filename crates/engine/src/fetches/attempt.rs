@@ -7,8 +7,9 @@ use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultCh
 
 use super::answer::{Answer, SlicedAnswer, send_answer};
 use super::confirmation::HeadConfirmation;
+use super::memory_gate::{MemoryGate, WaitDecision};
 use super::resume::{MissingResult, Resume};
-use super::state::{Blocker, FetchId, get_fetch_priority};
+use super::state::{Blocker, FetchId};
 use super::table::FetchTable;
 use super::{FetchContext, refuse_fetch};
 use crate::past_results::PastRequest;
@@ -42,6 +43,7 @@ struct CurrentView {
 
 pub(super) struct Attempt<'a, 'context> {
     table: &'a mut FetchTable,
+    memory_gate: &'a mut MemoryGate,
     context: &'a mut FetchContext<'context>,
     id: FetchId,
     turn: Turn,
@@ -54,6 +56,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
     /// The fetch must be running.
     pub fn new(
         table: &'a mut FetchTable,
+        memory_gate: &'a mut MemoryGate,
         confirmation: &HeadConfirmation,
         context: &'a mut FetchContext<'context>,
         id: FetchId,
@@ -68,7 +71,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
         let resume_version = resume_point.map_or(Version::INITIAL, |(_, version)| version);
         // Below a fork, a view's state may be one that no position names any more.
         let required_version = resume_version.max(fetch.request.minimum_version).max(context.replica.newest_fork);
-        Self { table, context, id, turn, resume_point, required_version }
+        Self { table, memory_gate, context, id, turn, resume_point, required_version }
     }
 
     /// Returns whether the engine has reached the fetch's version, without which the attempt does no work.
@@ -133,10 +136,16 @@ impl<'a, 'context> Attempt<'a, 'context> {
         let FetchContext { environment, reader, replica, gateways, memory_pool, .. } = self.context;
         let now = environment.get_time();
         let fetch = self.table.get_fetch(self.id);
-        let priority = get_fetch_priority(&fetch.request);
+        let priority = self.memory_gate.get_priority(fetch, now);
         if !memory_pool.has_room(priority) && replica.dataflow.find_view(plan, &fetch.request.parameters).is_none() {
-            let can_wait = now < fetch.get_memory_deadline();
-            return Err(if can_wait { MissingView::Blocked(Blocker::Memory(priority)) } else { MissingView::Refused });
+            let decision = self.memory_gate.request_wait(fetch, now);
+            if decision == WaitDecision::Wait {
+                return Err(MissingView::Blocked(Blocker::Memory(priority)));
+            }
+            if decision == WaitDecision::RefuseAll {
+                self.table.wake_tenant_waiters(Blocker::Memory(priority), &fetch.tenant.clone(), now);
+            }
+            return Err(MissingView::Refused);
         }
         if !replica.can_load() {
             return Err(MissingView::Blocked(Blocker::Store));

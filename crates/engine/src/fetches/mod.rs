@@ -13,6 +13,7 @@
 mod answer;
 mod attempt;
 mod confirmation;
+mod memory_gate;
 mod queue;
 mod resume;
 mod state;
@@ -32,6 +33,7 @@ use rustc_hash::FxHashSet;
 use self::answer::send_answer;
 use self::attempt::{Attempt, Turn};
 use self::confirmation::HeadConfirmation;
+use self::memory_gate::MemoryGate;
 use self::queue::{FETCH_BACKLOG_COUNT_MIN, FetchQueue};
 pub(crate) use self::state::FetchId;
 use self::state::{Blocker, PendingFetch, get_fetch_priority};
@@ -58,6 +60,7 @@ const LARGE_PARAMETER_BYTES_MIN: usize = 4 << 10;
 pub(crate) struct Fetches {
     /// While this is set, no standby starts.
     pub are_updates_behind: bool,
+    pub memory_gate: MemoryGate,
     table: FetchTable,
     confirmation: HeadConfirmation,
 }
@@ -162,7 +165,7 @@ impl Fetches {
         if has_event || has_turn {
             return Some(now);
         }
-        let memory_waiters = [Priority::Standby, Priority::FirstResult, Priority::Resume]
+        let memory_waiters = [Priority::Standby, Priority::Cache, Priority::FirstResult, Priority::Resume]
             .map(|priority| self.table.iter_waiters(Blocker::Memory(priority)).next());
         let memory_deadlines = memory_waiters.into_iter().flatten();
         let memory_deadline = memory_deadlines.map(|it| self.table.get_fetch(it.fetch).get_memory_deadline()).min();
@@ -207,7 +210,7 @@ impl Fetches {
     }
 
     fn advance_fetch(&mut self, context: &mut FetchContext<'_>, id: FetchId, turn: Turn) {
-        Attempt::new(&mut self.table, &self.confirmation, context, id, turn).advance_fetch();
+        Attempt::new(&mut self.table, &mut self.memory_gate, &self.confirmation, context, id, turn).advance_fetch();
     }
 
     /// Encodes one slice of a large result, or starts the next one. Like each `serve_*`, returns the number of attempts.
@@ -280,7 +283,14 @@ impl Fetches {
         let mut start_count = 0;
         while start_count < start_count_max && self.get_slot_count() == Some(slot_count) {
             for id in self.table.run_queued_fetches(FetchQueue::pop_new_fetches) {
-                let attempt = Attempt::new(&mut self.table, &self.confirmation, context, id, Turn::Admission);
+                let attempt = Attempt::new(
+                    &mut self.table,
+                    &mut self.memory_gate,
+                    &self.confirmation,
+                    context,
+                    id,
+                    Turn::Admission,
+                );
                 start_count += usize::from(attempt.can_start());
                 attempt.advance_fetch();
             }

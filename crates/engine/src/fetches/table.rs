@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::time::Instant;
 
 use livejoin_cluster::LinkId;
-use livejoin_dataflow::FairQueue;
+use livejoin_dataflow::{FairQueue, Tenant};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
@@ -202,6 +202,11 @@ impl FetchTable {
 
     pub fn wake_waiters(&mut self, blocker: Blocker, now: Instant) {
         self.wake_fetches(self.iter_waiters(blocker).map(|waiter| waiter.fetch).collect(), now);
+    }
+
+    pub fn wake_tenant_waiters(&mut self, blocker: Blocker, tenant: &Tenant, now: Instant) {
+        let ids = self.iter_waiters(blocker).map(|waiter| waiter.fetch);
+        self.wake_fetches(ids.filter(|id| self.get_fetch(*id).tenant == *tenant).collect(), now);
     }
 
     pub fn wake_waiters_above(&mut self, blocker: Blocker, version: Version, now: Instant) {

@@ -34,7 +34,8 @@ const REVIEW_GROWTH_DIVISOR: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct MemoryState {
-    was_exhausted: bool,
+    /// Whether it has logged a warning since caches last had room.
+    has_warned: bool,
     /// The lowest use of the pool since the last review.
     lowest_used_bytes: usize,
     review_due_at: Option<Instant>,
@@ -68,8 +69,8 @@ impl Engine {
             return memory.review_due_at;
         }
         memory.lowest_used_bytes = used_bytes;
-        let is_exhausted = !pool.has_room(Priority::FirstResult);
-        if !std::mem::replace(&mut memory.was_exhausted, is_exhausted) && is_exhausted {
+        memory.has_warned &= !pool.has_room(Priority::Cache);
+        if !pool.has_room(Priority::FirstResult) && !std::mem::replace(&mut memory.has_warned, true) {
             tracing::warn!(used_bytes, "at the memory budget");
         }
         let is_reclaimed = memory.reclamation.is_complete(replica, now);

@@ -36,7 +36,7 @@ struct TenantViews {
 
 impl TenantLimiter {
     /// Returns whether a reclamation is needed.
-    pub fn limit_tenants(&mut self, context: &mut MemoryContext<'_>, fetches: &Fetches) -> bool {
+    pub fn limit_tenants(&mut self, context: &mut MemoryContext<'_>, fetches: &mut Fetches) -> bool {
         let pool = context.pool;
         let (used_bytes, capacity_bytes) = (pool.get_used_bytes(), pool.get_capacity_bytes());
         let round_bytes = capacity_bytes / ROUND_BYTES_DIVISOR;
@@ -53,13 +53,24 @@ impl TenantLimiter {
             self.round_used_bytes = used_bytes;
             self.next_estimate_at = Some(context.now + ESTIMATE_INTERVAL);
             let mut tenants = list_tenant_views(&context.replica.dataflow);
-            let large_bytes_min = capacity_bytes / LARGE_SHARE_DIVISOR;
+            // The estimates assume the largest index entries.
+            let estimated_bytes: usize = tenants.iter().map(|tenant| tenant.bytes).sum();
+            let overestimate = (estimated_bytes as f64 / used_bytes as f64).max(1.0);
+            let scale_bytes = |bytes: usize| (bytes as f64 * overestimate) as usize;
+            let large_bytes_min = scale_bytes(capacity_bytes / LARGE_SHARE_DIVISOR);
             if !is_full {
                 tenants.truncate(1);
                 tenants.retain(|largest| fetches.iter_memory_waiters().any(|tenant| *tenant != largest.tenant));
             }
+            if let Some(largest) = tenants.first().filter(|largest| largest.bytes >= large_bytes_min) {
+                fetches.memory_gate.demote_tenant(largest.tenant.clone(), context.now);
+            }
             if tenants.iter().map(|tenant| tenant.bytes).sum::<usize>() >= large_bytes_min {
-                end_largest_views(context, tenants, round_bytes + used_bytes.saturating_sub(capacity_bytes));
+                end_largest_views(
+                    context,
+                    tenants,
+                    scale_bytes(round_bytes + used_bytes.saturating_sub(capacity_bytes)),
+                );
             }
         }
         true
@@ -82,15 +93,14 @@ fn list_tenant_views(dataflow: &Dataflow) -> Vec<TenantViews> {
 
 /// Ends views in the order of `tenants` until they have `excess_bytes`.
 fn end_largest_views(context: &mut MemoryContext<'_>, tenants: Vec<TenantViews>, mut excess_bytes: usize) {
-    for TenantViews { tenant, bytes: tenant_bytes, views } in tenants {
-        tracing::warn!(%tenant, tenant_bytes, "ending a tenant's largest views at the memory budget");
-        for (view, bytes) in views {
-            context.replica.dataflow.drop_view(view);
-            context.end_view(view, "this tenant's views were its largest");
-            excess_bytes = excess_bytes.saturating_sub(bytes);
-            if excess_bytes == 0 {
-                return;
-            }
+    let Some(TenantViews { tenant, bytes: tenant_bytes, .. }) = tenants.first() else { return };
+    tracing::warn!(%tenant, tenant_bytes, "ending the largest views at the memory budget");
+    for (view, bytes) in tenants.into_iter().flat_map(|tenant| tenant.views) {
+        context.replica.dataflow.drop_view(view);
+        context.end_view(view, "this tenant's views were its largest");
+        excess_bytes = excess_bytes.saturating_sub(bytes);
+        if excess_bytes == 0 {
+            return;
         }
     }
 }

@@ -32,7 +32,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 const SCHEMA: &str = "
-CREATE TABLE issues (id bigint PRIMARY KEY, team_id bigint NOT NULL, body text NOT NULL, rank bigint);
+CREATE TABLE issues (id bigint PRIMARY KEY, team_id bigint NOT NULL, body text NOT NULL, rank bigint, project_id bigint);
 CREATE TABLE events (id bigint PRIMARY KEY, team_id bigint NOT NULL, day bigint NOT NULL, rank bigint NOT NULL);";
 const QUERIES: &str = "
 -- name: issue_totals
@@ -62,6 +62,7 @@ struct TabState {
 
 /// One subscription, which is requested again after each refusal.
 struct Tab {
+    name: String,
     state: watch::Receiver<TabState>,
     task: JoinHandle<()>,
 }
@@ -71,13 +72,17 @@ impl Tab {
         let token = create_token(json!({"team_id": team_id, "sub": team_id.to_string()}));
         let client = LiveClient::new(vec![cluster.get_gateway_url().to_owned()], token);
         let (sender, state) = watch::channel(TabState::default());
-        Self { state, task: tokio::spawn(follow_query(client, query, sender)) }
+        Self {
+            name: format!("{query} of team {team_id}"),
+            state,
+            task: tokio::spawn(follow_query(client, query, sender)),
+        }
     }
 
     async fn wait_for_state(&mut self, deadline: Instant, is_expected: impl FnMut(&TabState) -> bool) -> TabState {
         let outcome =
             timeout_at(deadline, self.state.wait_for(is_expected)).await.map(|it| it.map(|state| state.clone()));
-        let state = outcome.unwrap_or_else(|_| panic!("the tab has remained at {:?}", *self.state.borrow()));
+        let state = outcome.unwrap_or_else(|_| panic!("{} has remained at {:?}", self.name, *self.state.borrow()));
         state.expect("the tab's task has panicked")
     }
 }
@@ -207,6 +212,46 @@ async fn answer_every_request_at_a_full_pool_and_recover_afterwards() {
     for tab in &mut tabs {
         tab.wait_for_state(deadline, |state| state.rows == expected_rows).await;
     }
-    page.wait_for_state(deadline, |state| state.rows == Some(json!([[event_count - 1]]))).await;
+    // The import overloads its own input until the engine has written all its rows, which takes as long as the CPU needs.
+    page.wait_for_state(deadline + TIMEOUT, |state| state.rows == Some(json!([[event_count - 1]]))).await;
     check_engines(&cluster, &engines);
+}
+
+#[tokio::test]
+async fn end_the_views_of_a_tenant_that_fills_the_pool() {
+    const PROJECT_COUNT: usize = 2000;
+    const PROJECT_ROW_COUNT: usize = 20;
+    const TAB_VIEW_COUNT: usize = 100;
+    let queries = "
+-- name: project_totals
+SELECT count(*), sum(length(body)) FROM issues WHERE team_id = :jwt_team_id AND project_id = :project_id;";
+    let arguments = ["--engines=1".to_owned(), format!("--engine-arg=--memory-bytes-max={BUDGET_MIB}MiB")];
+    let cluster =
+        Cluster::start_with_arguments(TempDir::new().unwrap(), &create_application(queries), &arguments).await;
+    let body = "x".repeat(BODY_BYTES);
+    for start in (0..PROJECT_COUNT * PROJECT_ROW_COUNT).step_by(1000) {
+        let rows = (start..).take(1000).map(|id| format!(r#"[{id},0,{},"{body}"]"#, id / PROJECT_ROW_COUNT));
+        load_rows(&cluster, "issues", &["id", "team_id", "project_id", "body"], rows).await;
+    }
+    let version = cluster.commit_operations([]).await;
+    let mut clients = Vec::new();
+    for start in (0..PROJECT_COUNT).step_by(TAB_VIEW_COUNT) {
+        let mut client = cluster.connect_client(json!({"team_id": 0, "sub": start.to_string()}));
+        (start..).take(TAB_VIEW_COUNT).for_each(|id| _ = client.subscribe("project_totals", json!({"project_id": id})));
+        client.receive_through(version).await;
+        let is_refused = client.histories.values().any(|history| history.get_error_code() == Some("unavailable"));
+        clients.push(client);
+        if is_refused {
+            break;
+        }
+    }
+    assert!(clients.len() < PROJECT_COUNT / TAB_VIEW_COUNT, "all views have had room");
+
+    let deadline = Instant::now() + ANSWER_TIMEOUT;
+    let request = json!({"query": "project_totals", "params": {"project_id": 0}});
+    while let answer = cluster.run_query(json!({"team_id": 1}), request.clone()).await
+        && !answer.contains("[[0,null]]")
+    {
+        assert!(Instant::now() < deadline, "another tenant is still refused: {answer}");
+    }
 }
