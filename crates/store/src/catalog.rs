@@ -84,14 +84,17 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    /// The time of the earlier process is unknown, so its old bases are kept for a whole `config.retention`.
+    /// The time of the earlier process is unknown, so its old bases are kept for a whole `config.retention`. They were replaced
+    /// at least `config.old_base_interval` apart, so only the newest can be due for that. Frequent restarts would keep all others.
     pub fn add_found_input(&mut self, found: FoundInput, now: Instant, config: &StoreConfig) {
-        let expires_at = now + config.retention;
-        let old_bases: Vec<_> =
-            found.old_bases.into_iter().map(|base| OldBase { base, replaced_at: now, expires_at }).collect();
-        if !old_bases.is_empty() {
-            self.expirations.insert((expires_at, found.input));
-        }
+        let interval_count = config.retention.div_duration_f64(config.old_base_interval).ceil() as usize;
+        let expired_count = found.old_bases.len().saturating_sub(interval_count.saturating_add(1));
+        let create_old_base = |(index, base)| {
+            let expires_at = if index < expired_count { now } else { now + config.retention };
+            OldBase { base, replaced_at: now, expires_at }
+        };
+        let old_bases = Vec::from_iter(found.old_bases.into_iter().enumerate().map(create_old_base));
+        self.expirations.extend(old_bases.first().map(|old| (old.expires_at, found.input)));
         let entry = Input { load_id: 0, schema: Schema::Found(found.format), base: found.base, old_bases };
         self.inputs.insert(found.input, entry);
     }

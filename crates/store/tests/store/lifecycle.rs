@@ -137,6 +137,24 @@ fn keep_a_base_for_every_version_in_the_retention_and_one_per_interval() {
 }
 
 #[test]
+fn bound_the_old_bases_of_a_store_that_restarts_within_each_retention() {
+    let mut driver = start_loaded_store();
+    let StoreConfig { retention, old_base_interval, .. } = driver.config;
+    for position in (20..2000).step_by(20) {
+        driver.merge_changes(encode_items([5], &position.to_string()), position);
+        driver.run_for(20 * SECOND);
+        if position % 100 == 0 {
+            driver.restart(IDENTITY);
+            driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
+        }
+        let oldest_version = Version::new(1, position.saturating_sub(retention.as_secs()).max(1));
+        assert!(driver.store.find_base(driver.input, oldest_version, &[], |_| true).is_some());
+    }
+    let file_count = driver.list_run_files().len() as u64;
+    assert!(file_count <= (retention.as_secs() + 100) / old_base_interval.as_secs() + 2, "{file_count} files");
+}
+
+#[test]
 fn keep_the_empty_base_of_an_input_that_gets_its_first_row() {
     let mut driver = Driver::new(StoreConfig::default());
     driver.load_rows(&create_layout(&[BY_LIST]), Vec::new());
