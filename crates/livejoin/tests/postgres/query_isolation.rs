@@ -148,7 +148,6 @@ fn deliver_beside_a_running_migration_of_a_function_or_a_role() {
 }
 
 #[test]
-#[ignore]
 fn deliver_beside_a_lock_or_a_running_migration_of_a_view_or_a_policy() {
     let mut fixture = Fixture::start("1h");
     fixture.check_running_migration("LOCK private.issues, labels");
