@@ -8,6 +8,7 @@
 add up the whole group again for each change.
 
 An independent model got the same difference with `sum(DISTINCT x)`, whose values PostgreSQL always sorts, so that is refused too. A sum over a sorted subquery
-also differs, but stays accepted: PostgreSQL does not promise that order, and the average of the last ten rows is a common query.
+also differs. It stayed accepted at first, since the average of the last ten rows is a common query, and is refused from cluster version 13. Only values that come from such a subquery count:
+refusing every inherited order would also refuse an average per day of a `generate_series`. The differential generator counts the refusal as a documented limit.
 
 **Test.** `refuse_an_ordered_sum_of_floats` in `sql`.

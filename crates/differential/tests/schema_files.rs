@@ -310,3 +310,13 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
         Application::compile(&source, None).unwrap_or_else(|error| panic!("{statements}: {error}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "U29: a file without roles and privileges permits every table")]
+fn refuse_a_table_without_a_grant_in_a_file_that_mentions_no_privilege() {
+    let schema = compile_schema("CREATE TABLE notes (id integer PRIMARY KEY)").unwrap();
+    assert!(
+        compile_query(schema, QUERIES[0]).is_none(),
+        "U29: a file without roles and privileges permits every table"
+    );
+}

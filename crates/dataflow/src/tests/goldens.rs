@@ -6,7 +6,7 @@ use livejoin_data::{
     Bump, Change, DataType, Schema, append_change, append_json, encode_key, encode_row, get_partition, parse_text,
 };
 use livejoin_progress::ProtocolVersion;
-use livejoin_sql::{Application, Query};
+use livejoin_sql::{Application, ApplicationSource, Query};
 use livejoin_test_goldens::{check_golden_file, format_hex};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -82,6 +82,41 @@ fn match_the_golden_queries() {
     check_golden_queries("queries", include_str!("queries.sql"));
     check_golden_queries("time_queries", &get_time_queries());
     check_golden_queries("tie_queries", include_str!("tie_queries.sql"));
+}
+
+const DEFINITIONS_SQL: &str = "
+    CREATE TYPE status AS ENUM ('open', 'done');
+    CREATE TABLE issues (id bigint PRIMARY KEY, author text, title varchar(20), state status);
+    ALTER TABLE issues ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON issues USING (author = current_setting('app.user') OR state = 'open'::status);
+    CREATE VIEW titles AS SELECT id, title FROM issues;
+    CREATE FUNCTION get_title(issue_id bigint) RETURNS varchar STRICT LANGUAGE sql
+        AS 'SELECT title FROM titles WHERE id = issue_id';
+    CREATE FUNCTION is_visible(bigint) RETURNS boolean RETURN EXISTS (SELECT FROM issues WHERE id = $1);
+    CREATE FUNCTION list_issues() RETURNS SETOF issues SECURITY DEFINER LANGUAGE sql AS 'SELECT * FROM issues';";
+
+const DEFINITION_QUERIES: &str = "
+    -- name: policy
+    SELECT id, current_user FROM issues;
+    -- name: view
+    SELECT t.title FROM issues i JOIN titles t USING (id);
+    -- name: functions
+    SELECT get_title(id) FROM list_issues() WHERE is_visible(id);";
+
+#[test]
+fn match_the_golden_fingerprints_of_definitions() {
+    let source = ApplicationSource {
+        schema_sql: DEFINITIONS_SQL.to_owned(),
+        queries_sql: DEFINITION_QUERIES.to_owned(),
+        config_toml: Some("[row_level_security]\nrole = 'reader'\nsettings = { 'app.user' = 'sub' }".to_owned()),
+    };
+    let application = Application::compile(&source, None).unwrap();
+    check_golden_file("definition_queries", |cluster_version| {
+        let application =
+            application.replace_schema(Schema { cluster_version, ..Schema::clone(application.get_schema()) });
+        let queries = application.list_queries().iter();
+        queries.map(|query| format!("{}: fingerprint {:x}", query.name, query.fingerprint)).collect()
+    });
 }
 
 #[test]
