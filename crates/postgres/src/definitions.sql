@@ -74,6 +74,9 @@ WITH RECURSIVE namespace AS (
             ), ' ' ORDER BY refclassid, refobjid)))), 'hex')
         FROM (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE classid = class_id AND objid = id) used
     ) state (is_locked, revision)
+), printed_texts (texts) AS (
+    -- A join with `printed`, which has no index, would scan it for each definition.
+    SELECT jsonb_object_agg(concat(class_id::oid, ' ', id), coalesce(text, '')) FROM printed
 ), printed_problem (class_id, id, relation_id, problem) AS (
     -- The text does not name the operator behind `IS DISTINCT FROM`, `NULLIF`, `CASE` or `USING`, or the function of a cast.
     SELECT class_id, id, relation_id, 'it uses the user-defined ' || min(description)
@@ -141,7 +144,7 @@ SELECT json_build_object(
             'is_strict', proisstrict,
             'is_variadic', provariadic <> 0,
             'body', CASE WHEN lanname <> 'sql' THEN '' WHEN prosqlbody IS NULL THEN prosrc
-                ELSE coalesce((SELECT text FROM printed WHERE class_id = 'pg_proc'::regclass AND id = p.oid), '') END,
+                ELSE (TABLE printed_texts) ->> concat('pg_proc'::regclass::oid, ' ', p.oid) END,
             'problem', CASE
                 WHEN lanname <> 'sql' THEN format('its language is %s, not sql', lanname)
                 WHEN proargmodes && '{b,v}' THEN 'it has a VARIADIC or INOUT parameter'
@@ -177,9 +180,9 @@ SELECT json_build_object(
                     SELECT FROM aclexplode(attacl) WHERE privilege_type = 'SELECT' AND grantee = ANY(grantee_ids))
                 ORDER BY attnum) END,
             'policies', CASE WHEN (rolname, c.oid) IN (SELECT role_name, relation_id FROM secured_relation) THEN ARRAY(
-                SELECT json_build_object('name', polname, 'is_restrictive', NOT polpermissive, 'condition', coalesce(text, ''))
-                FROM pg_policy p JOIN printed ON class_id = 'pg_policy'::regclass AND id = p.oid
-                WHERE polrelid = c.oid AND (rolname, p.oid) IN (TABLE applied_policy)
+                SELECT json_build_object('name', polname, 'is_restrictive', NOT polpermissive, 'condition', condition)
+                FROM pg_policy p, LATERAL (SELECT (TABLE printed_texts) ->> concat(p.tableoid, ' ', p.oid)) printed (condition)
+                WHERE polrelid = c.oid AND ((rolname, p.oid) IN (TABLE applied_policy)) IS TRUE
                 ORDER BY polname) END)
         FROM reader, relation c WHERE :role IS NOT NULL
         ORDER BY rolname, nspname, relname))
