@@ -10,6 +10,9 @@ looking up absent keys started no sweep, and an arrangement with over 16,384 row
 **Fix.** An idle lane whose rows have fallen to a quarter of their peak evaluates its views again in new operators, at the same version. That changes no result, and covers every
 operator with one rule. Closed views and absent keys start slow sweeps. A large arrangement is compacted once it has a sixteenth of its slots.
 
+**A bug of this fix.** A page can briefly hold several times its final rows, so a rebuilt lane was sparse again, and was rebuilt without end. The differential tests hung on it. A rebuild now
+resets the peak when it ends, so only later growth can cause another.
+
 **Test.** `free_the_capacity_of_an_ended_view_beside_a_small_one` in `crates/dataflow`. The seeded schedules there rebuild lanes of a few rows.
 
 **Cost.** The remaining views of the lane wait for one evaluation, of at most a quarter of the rows that it once had.

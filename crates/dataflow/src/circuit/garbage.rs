@@ -39,7 +39,14 @@ impl Circuit {
     #[inline]
     pub fn is_sparse(&self) -> bool {
         self.peak_row_count > self.chunk_length
-            && self.bindings.get_evaluated_row_count() < self.peak_row_count / SPARSITY_MIN
+            && self.bindings.get_evaluated_row_count().max(self.bindings.get_total_row_count())
+                < self.peak_row_count / SPARSITY_MIN
+    }
+
+    /// Must follow a rebuild. The rows that it has held only briefly, such as those that a page reads ahead, would otherwise
+    /// make the circuit sparse again.
+    pub fn reset_peak_row_count(&mut self) {
+        self.peak_row_count = self.bindings.get_total_row_count();
     }
 
     pub fn get_peak_row_count(&self) -> usize {
@@ -54,7 +61,6 @@ impl Circuit {
         Self { scans: self.scans, delta_joins: self.delta_joins, joins: self.joins, operators: self.operators, .. } =
             Self::new(self.program.clone(), &arrangements, watcher, resources);
         self.bindings.free_inner_scopes();
-        self.peak_row_count = 0;
         self.forget_time();
     }
 

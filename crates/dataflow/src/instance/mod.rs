@@ -336,6 +336,9 @@ impl Instance {
         let hydrated_count =
             self.views.finish_hydration(|view| (runner.sink)(view, ViewEvent::Hydrated { version: task.version }));
         self.circuit.release_queues(runner.resources);
+        if task.kind == TaskKind::Rebuild {
+            self.circuit.reset_peak_row_count();
+        }
         let work = self.circuit.get_task_work();
         match task.kind {
             TaskKind::Record => self.costs.add_replay_work(work),
