@@ -38,5 +38,8 @@ the names, columns and enum labels that it refers to. An unlocked definition is 
 
 ## Evidence
 
-`resolve_each_name_as_postgres_does_or_refuse_its_query` changes a catalog of six schemas 12 times under 91 queries. With seed 1, `540a432` gives 528 results that differ from PostgreSQL's,
+`resolve_each_name_as_postgres_does_or_refuse_its_query` changes a catalog of six schemas 12 times under 91 queries. With seed 1, `540a432` gives 444 results that differ from PostgreSQL's,
 and this design none. `livejoin check --postgres` on the 62 queries of three sample applications accepts the same ones, in 0.17 s each instead of 0.15 s (a debug build against a release build).
+
+The first version of the statement joined each restriction with the printed policies. For 300 views of tables with two policies each, beside 3,000 other tables, one round took 14 s.
+With a lookup by id it takes 0.13 s, where `540a432` needs about 1 s. These are single runs on a shared machine.
