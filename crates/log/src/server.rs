@@ -376,12 +376,18 @@ impl LogServer {
         self.drain_tick_count.is_some_and(|tick_count| tick_count == 0 || !self.is_leader())
     }
 
-    /// Returns `None` unless this server is a voter that has joined, and another voter answers it.
+    /// Returns the other voters that count as answering, unless this server is no voter or has not joined.
+    fn list_witness_candidates(&self) -> impl Iterator<Item = usize> {
+        let LogReplica { config, peers, .. } = &self.replica;
+        let has_joined = config.is_voter() && self.recovery.is_none();
+        (0..config.get_voter_count()).filter(move |index| has_joined && peers.get_live_link(*index).is_some())
+    }
+
+    /// The witness must have responded during the drain, since a silent voter counts as answering until a ping is overdue.
     fn plan_clean_stop(&self) -> Option<CleanStop> {
         let LogReplica { config, storage, peers, .. } = &self.replica;
-        let witness_index = (0..config.get_voter_count()).find(|index| peers.get_live_link(*index).is_some())?;
-        (config.is_voter() && self.recovery.is_none())
-            .then(|| CleanStop { process: storage.registry.processes[config.server_index], witness_index })
+        let witness_index = self.list_witness_candidates().find(|index| peers.has_responded(*index))?;
+        Some(CleanStop { process: storage.registry.processes[config.server_index], witness_index })
     }
 
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
@@ -579,6 +585,7 @@ impl Node for LogServer {
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
         self.drain_tick_count = Some(DRAIN_TICK_COUNT);
+        self.replica.peers.forget_responses();
     }
 
     fn is_drained(&self) -> bool {
@@ -586,7 +593,7 @@ impl Node for LogServer {
         if self.is_stopped {
             return journal.durable_sequence == journal.queued_sequence;
         }
-        self.has_handed_over() && self.plan_clean_stop().is_none()
+        self.has_handed_over() && self.list_witness_candidates().next().is_none()
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

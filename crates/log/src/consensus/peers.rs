@@ -17,6 +17,8 @@ struct Peer {
     outbound_link: Option<LinkHealth>,
     /// Whether `outbound_link` is established, and was responsive at its last ping or message.
     is_answering: bool,
+    /// Whether a response has arrived since `forget_responses`.
+    has_responded: bool,
     /// The time of the next ping or connection attempt.
     due_at: Option<Instant>,
     inbound_link: Option<LinkId>,
@@ -143,7 +145,20 @@ impl Peers {
         let peer = &mut self.peers[server_index];
         peer.outbound_link.as_mut()?.record_message(now);
         peer.is_answering = true;
+        peer.has_responded = true;
         Some(server_index)
+    }
+
+    /// Pings every peer at the next tick. Until its response, `has_responded` is false for it.
+    pub fn forget_responses(&mut self) {
+        for peer in &mut self.peers {
+            peer.has_responded = false;
+            peer.due_at = None;
+        }
+    }
+
+    pub fn has_responded(&self, server_index: usize) -> bool {
+        self.peers[server_index].has_responded
     }
 
     pub fn get_progress(&self, server_index: usize) -> RepairProgress {

@@ -41,6 +41,19 @@ fn commit_after_clean_restarts_while_another_voter_is_down() {
 }
 
 #[test]
+fn commit_after_a_clean_restart_just_after_another_voter_has_fallen_silent() {
+    for (silent_index, restarted_index) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
+        for delay_ms in [20, 300] {
+            let mut cluster = start_loaded_cluster(1, 3);
+            isolate_server(&mut cluster, silent_index);
+            cluster.run_for(delay_ms);
+            restart_cleanly(&mut cluster, restarted_index);
+            cluster.wait_for_commits(20);
+        }
+    }
+}
+
+#[test]
 fn trust_no_cleanly_stopped_copy_although_the_reachable_voter_knows_of_no_later_start() {
     for (holder, lagging) in [(0, 2), (2, 0)] {
         let mut cluster = start_loaded_cluster(1, 3);
