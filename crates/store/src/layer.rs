@@ -1,5 +1,6 @@
 //! Layers, and the runs that are added to one when an index is first needed.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -114,6 +115,13 @@ impl Layer {
 
     pub fn get_file_bytes(&self) -> u64 {
         self.complete_run.file.get_length()
+    }
+
+    /// Includes the indexes that were built later. Counts each file once, however many runs it has.
+    pub fn get_total_file_bytes(&self) -> u64 {
+        let runs = self.lock_runs();
+        let files = runs.iter().map(|index| &index.run.file).chain([&self.complete_run.file]);
+        BTreeMap::from_iter(files.map(|file| (file.number, file.get_length()))).into_values().sum()
     }
 
     pub fn lock_runs(&self) -> MutexGuard<'_, Vec<IndexRun>> {

@@ -241,9 +241,7 @@ impl Store {
     /// Returns the size of the newest base of `input`, with its indexes.
     pub fn get_disk_bytes(&self, input: InputId) -> u64 {
         let layers = self.catalog.find_layers(input).into_iter().flat_map(|layers| layers.iter());
-        layers
-            .map(|it| it.get_file_bytes() + it.lock_runs().iter().map(|index| index.run.file.get_length()).sum::<u64>())
-            .sum()
+        layers.map(|layer| layer.get_total_file_bytes()).sum()
     }
 
     /// Returns when the disk last read or wrote, if a read of `input` waits for the build of an index. Returns `None` from a

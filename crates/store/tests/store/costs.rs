@@ -71,6 +71,15 @@ fn store_rows_once_for_indexes_with_the_same_small_keys() {
 }
 
 #[test]
+fn charge_an_input_each_of_its_files_once() {
+    let mut rows = Vec::new();
+    (0..1000).for_each(|id| Item { id, list_id: id / 10, rank: id, title: "a" }.append_put(&mut rows));
+    let mut driver = Driver::new(StoreConfig::default());
+    driver.load_rows(&create_layout(&[BY_LIST, BY_TITLE, BY_RANK]), rows);
+    assert_eq!(driver.store.get_disk_bytes(driver.input), driver.config.metrics.disk_bytes.get() as u64);
+}
+
+#[test]
 fn compact_deleted_rows_that_reads_keep_skipping() {
     let mut driver = start_large_store(BY_RANK);
     let mut deletes = Vec::new();
