@@ -474,7 +474,9 @@ fn build_table(
             };
         } else {
             let type_name = &column.data_type.name;
-            let cause = if column.data_type.has_stable_text {
+            let cause = if type_name == "bytea" {
+                "type bytea needs the setting bytea_output = hex for the source's role".to_owned()
+            } else if column.data_type.has_stable_text {
                 format!("type {type_name} is not supported; declare it as text in schema.sql to read its text form")
             } else {
                 format!(

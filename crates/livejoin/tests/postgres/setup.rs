@@ -305,6 +305,15 @@ fn remove_the_slot_only_while_no_source_uses_it() {
 }
 
 #[test]
+fn name_bytea_output_as_the_cause_of_a_refused_bytea() {
+    let database = Database::start(
+        "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint, image bytea);
+        ALTER DATABASE postgres SET bytea_output = escape",
+    );
+    check_refusal("SELECT image FROM items", &database.server.get_url(), "bytea_output = hex");
+}
+
+#[test]
 fn cite_no_internal_query_for_a_refused_generated_column() {
     let database = Database::start(
         "CREATE TABLE items (id integer PRIMARY KEY, team_id bigint, body text,

@@ -18,8 +18,8 @@ impl Binder<'_> {
         if !operands.iter().all(is_repeatable) {
             bail!(
                 self.location,
-                "FULL JOIN is not supported with LIMIT, a window function or a recursion in its inputs or its condition; \
-                 use LEFT JOIN, and UNION ALL with NOT EXISTS"
+                "FULL JOIN is not supported with LIMIT, a window function, a recursion or a scalar SQL function with FROM \
+                 in its inputs, their views and policies, or its condition; use LEFT JOIN, and UNION ALL with NOT EXISTS"
             );
         }
         // Each further join of a chain doubles the plan.

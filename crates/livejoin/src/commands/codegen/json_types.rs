@@ -109,10 +109,11 @@ impl JsonTypes {
     }
 }
 
-/// Returns the type of `to_json` of a value. It differs from a column's in that a `numeric` is a JSON number.
+/// Returns the type of `to_json` of a value. It differs from a column's in that a `numeric` is a JSON number, and that
+/// `jsonb` prints a large float with all its digits.
 fn format_converted_type(data_type: &DataType) -> String {
     match data_type {
-        DataType::Numeric(_) => "livejoin.JsonNumber | livejoin.Float".to_owned(),
+        DataType::Numeric(_) | DataType::Real | DataType::Double => "livejoin.JsonNumber | livejoin.Float".to_owned(),
         DataType::Array(element_type) => format!("readonly ({} | null)[]", format_converted_type(element_type)),
         _ => format_value_type(data_type),
     }

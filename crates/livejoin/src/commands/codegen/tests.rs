@@ -151,6 +151,16 @@ fn make_a_parameter_with_a_default_optional() {
 }
 
 #[test]
+fn allow_a_string_for_a_large_float_in_built_json() {
+    check_fields(
+        "SELECT jsonb_build_object('score', score) AS sample FROM issues",
+        expect![[r#"
+            sample: { readonly score: livejoin.JsonNumber | livejoin.Float };
+        "#]],
+    );
+}
+
+#[test]
 fn describe_the_json_that_a_query_builds() {
     check_fields(
         "SELECT (SELECT row_to_json(o) FROM (SELECT id, name FROM users WHERE id = u.id) o) AS owner,
