@@ -19,3 +19,5 @@ whichever timeline the lost log reached, so no choice exceeds them all. Only cli
 `unknown_history` reset, which restarts the version order, and [no lost version is confirmed](N72-reused-timeline.md).
 
 A restore refuses a `--timeline` below the clock, so only a wrong clock remains. The fault model states it.
+
+The expected failure `increase_the_timeline_in_a_restore_without_a_running_gateway` shows that rest. It had been deleted, and is restored with timelines above the clock.

@@ -6,7 +6,8 @@
 
 **Cause.** A writer must confirm its epoch before it attests a version. Crediting that round trip to it would let a deposed one attest old rows for that much longer.
 
-**A limit.** Since [age is measured by round trips](../round-trip-age.md), the probe and its answer also cross that link, so the computed threshold is about 0.4 s in each direction. It is
+**State.** Open. Since [age is measured by round trips](../round-trip-age.md), the probe and its answer also cross that link, so the computed threshold is about 0.4 s in each direction. It is
 [documented](../../docs/limits.md#staleness).
 
-**Test.** `report_no_staleness_with_a_round_trip_of_600_ms_to_the_writer` in `crates/simulation`.
+**Test.** `report_no_staleness_with_a_round_trip_of_600_ms_to_the_writer` in `crates/simulation` passes. It had replaced the expected failure
+`report_no_staleness_on_slow_links_of_the_primary`, with 0.8 s in each direction, which is restored unchanged.

@@ -10,3 +10,5 @@ by restarted ones, so the first guess, the 60 s for which dead members are remem
 explains the shorter downtimes. Why some longer ones recover is unknown.
 
 **No longer applies.** Since [N322](N322-gateway-adopts-empty-log.md)'s last fix, a gateway always needs a restart with the new list.
+
+**Test.** The expected failure `rejoin_restarted_peers_without_a_seed` in `crates/runtime`. It had been deleted although the outcome remains, and is restored unchanged.

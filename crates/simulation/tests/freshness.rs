@@ -224,6 +224,25 @@ fn report_no_staleness_with_a_round_trip_of_600_ms_to_the_writer() {
 }
 
 #[test]
+#[should_panic(expected = "N920: the round trip from the primary to the log counts as lag")]
+fn report_no_staleness_on_slow_links_of_the_primary() {
+    let mut simulation = start_simulation(false);
+    for delay_ms in (100..=800).step_by(100) {
+        for node in simulation.cluster.list_nodes(Role::Primary) {
+            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
+            simulation.cluster.network.limit_links(node, limits);
+        }
+        simulation.run_for(Duration::from_millis(300));
+    }
+    simulation.run_for(Duration::from_secs(6));
+    assert_eq!(
+        simulation.tabs[0].get_stale_cause(),
+        None,
+        "N920: the round trip from the primary to the log counts as lag"
+    );
+}
+
+#[test]
 fn keep_reporting_a_constant_delay_on_the_links_of_the_engines() {
     type Event = fn(&mut Simulation);
     let events: [(Event, u64); 3] = [

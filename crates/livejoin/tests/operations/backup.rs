@@ -16,7 +16,7 @@ use crate::run_test;
 use crate::traffic::{OWNER_COUNT, Traffic};
 
 /// What a restore chooses under a clock that is years ahead.
-const FUTURE_TIMELINE: u32 = 4_000_000_000;
+pub const FUTURE_TIMELINE: u32 = 4_000_000_000;
 
 pub async fn get_version(cluster: &Cluster) -> Version {
     let version = Cell::new(None);

@@ -4,10 +4,40 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::cluster::Cluster;
+use crate::backup::{FUTURE_TIMELINE, get_version};
+use crate::cluster::{Cluster, wait_until};
 use crate::run_test;
 
 const NODES: [&str; 3] = ["primary-0", "engine-0", "gateway-0"];
+
+/// Restores the backup while all of `NODES` are stopped, and returns the timeline that the gateway then serves.
+async fn restore_while_stopped(cluster: &mut Cluster, requested_timeline: u32) -> u32 {
+    for node in NODES {
+        cluster.stop_node(node, Signal::KILL).await;
+    }
+    cluster.replace_log().await;
+    cluster.run_command(&format!("restore --input=backup --timeline={requested_timeline}")).await.unwrap();
+    cluster.start_nodes(&NODES).await;
+    let timeline = get_version(cluster).await.timeline;
+    let is_served = async || cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"] == timeline;
+    wait_until("the gateway serves the restored log", is_served).await;
+    timeline
+}
+
+#[test]
+#[should_panic(expected = "A17: versions decrease after a restore during which every gateway restarts")]
+fn increase_the_timeline_in_a_restore_without_a_running_gateway() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&NODES).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        let first_timeline = restore_while_stopped(&mut cluster, FUTURE_TIMELINE).await;
+        let second_timeline = restore_while_stopped(&mut cluster, FUTURE_TIMELINE - 400).await;
+        assert!(
+            second_timeline > first_timeline,
+            "A17: versions decrease after a restore during which every gateway restarts"
+        );
+    });
+}
 
 #[test]
 #[should_panic(expected = "N46: a healthy gateway counts as cut off while most nodes of every role are down")]

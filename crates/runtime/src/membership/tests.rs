@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Member, MemberState, Role};
-use livejoin_protocol::versioning::{ProtocolRange, run_with_version};
+use livejoin_protocol::versioning::{ProtocolRange, ProtocolVersion, run_with_version};
 use livejoin_test_goldens::{check_golden_file, format_hex, trace_layouts};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -23,6 +23,8 @@ struct SimulatedNode {
     view: EngineView,
     next_sync_time: Instant,
     is_paused: bool,
+    /// Whether its `--log-servers` are addresses at which no node runs.
+    has_outdated_seeds: bool,
     /// Nodes on different sides cannot reach each other.
     side: u8,
     members: Vec<Member>,
@@ -63,6 +65,7 @@ impl SimulatedCluster {
             view: EngineView::default(),
             next_sync_time: self.now + Duration::from_millis(self.random.random_range(0..100)),
             is_paused: false,
+            has_outdated_seeds: false,
             side: 0,
             members: Vec::new(),
             shortest_list_length: usize::MAX,
@@ -76,7 +79,7 @@ impl SimulatedCluster {
     fn sync_node(&mut self, index: usize) {
         let seed_index = (index + self.random.random_range(1..SEED_COUNT)) % SEED_COUNT;
         let mut was_different = true;
-        if self.is_reachable(index, seed_index) {
+        if self.is_reachable(index, seed_index) && !self.nodes[index].has_outdated_seeds {
             let [node, seed] = self.nodes.get_disjoint_mut([index, seed_index]).unwrap();
             match seed.gossip.answer_sync(node.gossip.get_identity().clone(), node.gossip.compute_digest()) {
                 Some(entries) => seed.gossip.merge_missing_entries(node.gossip.merge_seed_entries(self.now, entries)),
@@ -169,6 +172,52 @@ fn heal_partition() {
         cluster.run_for(5);
         assert!(cluster.has_engine_count(8, MemberState::Ready), "partition_s={partition_s}");
     }
+}
+
+#[test]
+#[should_panic(expected = "N941: a node with outdated seeds forgets all peers after a long outage")]
+fn rejoin_restarted_peers_without_a_seed() {
+    let mut cluster = SimulatedCluster::start_ready(4);
+    let survivor_index = cluster.nodes.len() - 1;
+    cluster.nodes[survivor_index].has_outdated_seeds = true;
+    cluster.nodes[..survivor_index].iter_mut().for_each(|node| node.is_paused = true);
+    cluster.run_for(90);
+    for index in 0..survivor_index {
+        cluster.nodes[index] = cluster.build_node(index, 1 << 51);
+    }
+    cluster.run_for(10);
+    let node_count = cluster.nodes[survivor_index].gossip.get_node_count();
+    assert!(node_count > SEED_COUNT, "N941: a node with outdated seeds forgets all peers after a long outage");
+}
+
+/// Restarts an engine with the previous release, once the log's version has been `peak_version` and is the lowest again.
+/// Returns whether every node then lists that engine for 20 s.
+fn is_rolled_back_engine_listed(peak_version: ProtocolVersion) -> bool {
+    let mut cluster = SimulatedCluster::start_ready(4);
+    for cluster_version in [peak_version, PROTOCOL_RANGE.min] {
+        cluster.nodes.iter_mut().for_each(|node| node.gossip.raise_version(cluster_version));
+        cluster.run_for(5);
+    }
+    let mut node = cluster.build_node(SEED_COUNT, 1 << 51);
+    let previous_range = ProtocolRange { max: PROTOCOL_RANGE.min, ..PROTOCOL_RANGE };
+    node.gossip = Gossip::new(node.gossip.get_identity().clone(), previous_range, 1);
+    node.gossip.set_state(NodeState::Ready);
+    cluster.nodes[SEED_COUNT] = node;
+    cluster.run_for(10);
+    (0..20).all(|_| {
+        cluster.run_for(1);
+        cluster.has_engine_count(4, MemberState::Ready)
+    })
+}
+
+#[test]
+#[should_panic(expected = "TOOL13: gossip keeps a finalized version after the restore of an earlier log")]
+fn list_a_rolled_back_engine_after_a_finalization_and_a_restore() {
+    assert!(is_rolled_back_engine_listed(PROTOCOL_RANGE.min));
+    assert!(
+        is_rolled_back_engine_listed(PROTOCOL_RANGE.max),
+        "TOOL13: gossip keeps a finalized version after the restore of an earlier log"
+    );
 }
 
 #[test]
