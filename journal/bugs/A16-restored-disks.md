@@ -36,7 +36,7 @@ A `lag` that did not count gaps discarded more positions than a caller had compu
 - A wait for a lost timeline above the log's is not answered before the next fork.
 - By reading the code: a copy of running servers may hold an uncommitted record that the lost history replaced. The restored log
   can commit it below the gap, and then confirms the replacement's version. The same bytes result from an acknowledged record and one old disk,
-  where that version must be confirmed. Only a gap at every epoch would tell them apart, which was rejected above. The fault model states it.
+  where that version must be confirmed. Only a gap at every epoch would tell them apart, which was rejected above. It is open as [A16b](A16b-restored-uncommitted-record.md).
 - The TypeScript client of `76a3214` confirms a version that its connection has passed, without a request.
 
 **Tests.** `restored_disks` in the simulation's and the operations tests; `a version in a gap is rejected, ...` in the client's. The random

@@ -64,7 +64,8 @@ worse: `76a3214` exits once its rows exceed its memory, 65 times in a minute wit
 | 1 | simulation: `open_at_most_32_views_per_poll_while_reads_are_answered` |
 | 2 | gateway: `keep_a_view_on_a_lagging_engine_until_the_other_replica_can_answer` |
 | 4 | store: `start_an_urgent_read_ahead_of_submitted_jobs`; dataflow: `end_no_live_view_for_a_change_of_its_lane_during_a_backlog_of_fetches` |
-| The rest | simulation: `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` |
+| With open standbys | simulation: `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` in `engine_storage.rs` |
+| The rest | simulation: the expected failure of that name, with 48 seeds and 3 s. It had been replaced by the test above, and is restored unchanged |
 
 A view leaves a lagging engine with two fetches instead of one. A read costs one more poll. During a takeover, an expensive tenant stays in its shared lane.
 A gateway's status has the new health `stalled`.

@@ -3,7 +3,8 @@
 **D2. `pg_restore --clean` failed,** because the source created the dropped publication again before the restore did. A source whose publication is missing or replaced now
 waits while `pg_restore` is connected to the database, and for `--migration-timeout` while the publication is missing. A timeout alone would fail every restore that takes
 longer. Waiting for any session with a DDL lock or a `COPY` would never end beside an application that always has one.
-A restore through `psql` has no such name, so after 5 s its `CREATE PUBLICATION` can still fail. Test: `leave_a_dropped_publication_to_pg_restore`.
+A restore through `psql` has no such name, so after 5 s its `CREATE PUBLICATION` can still fail, which is open. Tests: `leave_a_dropped_publication_to_pg_restore`,
+and the expected failure `leave_a_dropped_publication_to_a_slow_restore_through_psql`.
 
 **D3. A table that was absent in a reload's snapshot failed its queries at once.** The reload now uses the stream's `RefusalTimer`, and takes another snapshot every 0.5 s
 while that runs. Test: `keep_the_subscriptions_of_a_table_that_is_briefly_absent_during_a_reload`.
@@ -14,3 +15,4 @@ while that runs. Test: `keep_the_subscriptions_of_a_table_that_is_briefly_absent
 Confirming everything at PostgreSQL's shutdown would leave an ordinary restart without its proof of continuity. The other proof, reading the physical WAL, is not always permitted,
 so such servers would reload after each restart. An upgrade changes the system identifier, so a migrated slot would save no copy.
 `livejoin remove-slot` drops it beforehand. Test of the command: `remove_the_slot_only_while_no_source_uses_it`.
+The expected failure `confirm_every_commit_before_a_clean_shutdown_of_postgres` checks the condition of `pg_upgrade` on any version of PostgreSQL, without running it.

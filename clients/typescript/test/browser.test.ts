@@ -441,6 +441,63 @@ describe("two tabs", () => {
   });
 });
 
+describe("open bugs of the page", () => {
+  /** Creates an issue, and opens its panel in a new tab. */
+  async function openIssue(title: string): Promise<Page> {
+    const page = await openTab();
+    onTestFinished(() => page.close());
+    await createIssue(title);
+    await findCard(page, title).click();
+    return page;
+  }
+
+  /** Returns once `page` has all writes that were committed before the call. */
+  async function waitForEarlierWrites(page: Page, markerTitle: string): Promise<void> {
+    await page.locator(".saving").waitFor({ state: "detached" });
+    await createIssue(markerTitle);
+    await findCard(page, markerTitle).waitFor();
+  }
+
+  test.fails("TOOL22: Escape undoes a title whose save has failed", async () => {
+    const page = await openIssue("An original title");
+    await page.route("**/api/issues/**", (route) => route.abort());
+    await submitText(page, "Title", "A failed title");
+    await page.getByRole("alert").waitFor();
+    await page.unroute("**/api/issues/**");
+    await findCard(tabs[0], "An original title").click();
+    await submitText(tabs[0], "Title", "A later title");
+    await findCard(page, "A later title").waitFor();
+    await clickCloseButton(tabs[0]);
+    await page.getByPlaceholder("Title").press("Escape");
+    await waitForEarlierWrites(page, "After the failed title");
+    const cards = await findCard(page, "A later title").filter({ hasNotText: "not saved" }).count();
+    expect(cards).toBe(1);
+  });
+
+  test.fails("TOOL23: the retry of a comment whose reply was lost stores it once", async () => {
+    const page = await openIssue("Lose a reply");
+    await page.route("**/api/issues/**", (route) => route.fetch().then(() => route.abort()));
+    await submitText(page, "Write a comment", "Sent twice");
+    await page.getByRole("alert").waitFor();
+    await page.unroute("**/api/issues/**");
+    await page.getByPlaceholder("Write a comment").press("Enter");
+    await waitForEarlierWrites(page, "After the retry");
+    expect(await page.locator(".comment", { hasText: "Sent twice" }).count()).toBe(1);
+  });
+
+  test.fails("TOOL24: a list of 51 issues shows all, or says that there are more", async () => {
+    const page = await openTab();
+    onTestFinished(() => page.close());
+    for (let index = 0; index < 51; index++)
+      await callApi("POST", "issues", { title: `One of many ${index}`, status: "done" });
+    await page.getByRole("button", { name: "Filter and search" }).click();
+    await page.getByLabel("search").fill("One of many");
+    await page.locator(".list-title", { hasText: "One of many 50" }).waitFor();
+    await page.locator(".list-title", { hasText: /^One of many 1$/ }).waitFor();
+    expect(await page.locator(".issue-list").innerText()).toMatch(/One of many 0|\bmore\b/);
+  });
+});
+
 describe("the demo's API", () => {
   test("cannot be driven, read or framed by another page", async () => {
     const server = createServer((_, response) =>

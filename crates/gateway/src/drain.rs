@@ -89,6 +89,22 @@ mod tests {
         assert_eq!(targets, ["b", "b", "b", "a", "b"]);
     }
 
+    /// A gateway learns of a ready peer by gossip, and by a poll every 250 ms.
+    #[test]
+    #[should_panic(expected = "T6: a drain does not wait for a gateway that has just become ready")]
+    fn move_connections_to_a_peer_that_is_reported_just_after_the_start() {
+        let (mut connections, now) = (SlotMap::<ConnectionId, ()>::default(), Instant::now());
+        let ids = vec![connections.insert(())];
+        let mut drain = Drain::new(ids.clone(), false);
+        drain.start_moves(now);
+        drain.peer_loads = Some(BTreeMap::from([("a".to_owned(), 0)]));
+        assert_eq!(
+            drain.start_moves(now + Duration::from_millis(300)),
+            (ids, Some("a".to_owned())),
+            "T6: a drain does not wait for a gateway that has just become ready"
+        );
+    }
+
     #[test]
     fn start_further_moves_only_as_earlier_ones_finish_or_time_out() {
         let (mut drain, now) = (create_drain(2000, &[("a", 0)]), Instant::now());

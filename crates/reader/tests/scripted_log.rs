@@ -1,6 +1,6 @@
 //! Drives a reader with scripted log servers, message by message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
@@ -952,4 +952,33 @@ fn wait_five_round_trips_only_for_the_first_message_of_an_accepted_link() {
         script.reader.poll(&mut script.network);
         assert_eq!(script.network.open_links.len(), 0);
     }
+}
+
+/// Withholds a stream for 130 s of `commits_per_second`. Returns the time from then until all its parts are requested.
+fn measure_fetches_after_withholding(commits_per_second: usize) -> Duration {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.set_withheld_streams([ISSUES]);
+    let mut missing_ids = HashSet::new();
+    for _ in 0..130 {
+        missing_ids.extend(script.commit_backlog(commits_per_second));
+        script.wait(Duration::from_millis(900));
+    }
+    script.reader.set_withheld_streams([]);
+    let start_time = script.network.now;
+    while !missing_ids.is_empty() && script.network.now < start_time + Duration::from_secs(60) {
+        script.wait(Duration::from_millis(10));
+        script.take_fetches().iter().flat_map(|(_, ids)| ids).for_each(|id| _ = missing_ids.remove(id));
+    }
+    script.network.now - start_time
+}
+
+#[test]
+#[should_panic(expected = "TIME2: the retries of missing parts are paced by their number")]
+fn fetch_the_parts_of_a_long_lag_within_10_s() {
+    let [small_lag_duration, duration] = [100, 8000].map(measure_fetches_after_withholding);
+    assert!(small_lag_duration <= Duration::from_secs(2), "{small_lag_duration:?}");
+    assert!(
+        duration <= Duration::from_secs(10),
+        "TIME2: the retries of missing parts are paced by their number: {duration:?}"
+    );
 }

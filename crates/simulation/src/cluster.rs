@@ -22,6 +22,7 @@ use rand::{Rng, SeedableRng};
 use crate::client::{JWT_SECRET, Sockets};
 use crate::model::Variant;
 use crate::postgres::{Server, SourceProcess};
+use crate::work_meter::WorkMeter;
 use crate::{SimulationConfig, Upstream};
 
 const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
@@ -64,6 +65,7 @@ pub struct Host {
     disk_job_time: Option<Duration>,
     poll_time: Duration,
     busy_until: Duration,
+    work_meter: WorkMeter,
 }
 
 pub struct Cluster {
@@ -308,8 +310,13 @@ impl Cluster {
         let mut endpoint = self.network.get_endpoint(node);
         host.poll_time = now + state_machine.poll(&mut endpoint).saturating_duration_since(endpoint.get_time());
         host.has_been_ready |= state_machine.is_ready();
+        let mut work_duration = Duration::ZERO;
+        if host.role == Role::Engine && !self.config.engine_row_duration.is_zero() {
+            let row_count = host.work_meter.count_new_rows(&state_machine.get_status(&endpoint));
+            work_duration = self.config.engine_row_duration * row_count;
+        }
         let random = &mut self.network.random;
-        host.busy_until = now + random.random_range(BUSY_DURATION_MIN..=self.config.busy_duration_max);
+        host.busy_until = now + work_duration + random.random_range(BUSY_DURATION_MIN..=self.config.busy_duration_max);
         if host.disk_job_time.is_none() && host.disk.get_queued_job_count() > 0 {
             let delay = host.disk.get_job_delay() + random.random_range(Duration::ZERO..=self.config.disk_delay_max);
             host.disk_job_time = Some(now + delay);
@@ -358,6 +365,7 @@ impl Host {
             disk_job_time: None,
             poll_time: Duration::ZERO,
             busy_until: Duration::ZERO,
+            work_meter: WorkMeter::default(),
         }
     }
 }

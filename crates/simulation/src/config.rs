@@ -39,6 +39,8 @@ pub struct SimulationConfig {
     pub conditions: Conditions,
     /// The longest time that a node is busy after a round of work, during which its input accumulates.
     pub busy_duration_max: Duration,
+    /// The time that an engine is busy for each row that a round of work has indexed or processed.
+    pub engine_row_duration: Duration,
     pub disk_delay_max: Duration,
     pub retention: Duration,
     pub flush_bytes: usize,
@@ -82,6 +84,7 @@ impl Default for SimulationConfig {
             tab_actions_per_second: 0.0,
             conditions: Conditions::default(),
             busy_duration_max: Duration::from_micros(100),
+            engine_row_duration: Duration::ZERO,
             disk_delay_max: Duration::from_millis(2),
             retention: Duration::from_secs(360),
             flush_bytes: 32 << 20,
@@ -129,6 +132,7 @@ impl SimulationConfig {
                 queued_bytes_factor: choose_value(random, &[1, 1, 20_000]),
             },
             busy_duration_max: Duration::from_micros(choose_value(random, &[100, 1000, 5000])),
+            engine_row_duration: default.engine_row_duration,
             disk_delay_max: convert_ms(choose_value(random, &[1, 5, 40])),
             retention: choose_value(random, &[convert_ms(1500), convert_ms(4000), default.retention]),
             flush_bytes: choose_value(random, &[3000, 20_000, default.flush_bytes]),

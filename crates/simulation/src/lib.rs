@@ -11,6 +11,7 @@ mod model;
 mod postgres;
 mod schedule;
 mod simulation;
+mod work_meter;
 mod writers;
 
 pub use client::{TabStatistics, sign_token};

@@ -728,3 +728,21 @@ fn share_a_view_between_tokens_that_agree_on_the_claims_of_its_policies() {
     assert_ne!(bind_claims(r#"{"app": {"team": 2}, "sub": "a", "exp": 1}"#).unwrap(), expected);
     assert_eq!(query.find_confining_claim(), Some("app"));
 }
+
+/// `0a24ba4` stored no `bytea` column of `schema.sql`, so the first deploy after an upgrade adds it.
+#[test]
+#[should_panic(expected = "TOOL12: a required bytea column that an earlier release omitted cannot be deployed")]
+fn deploy_a_required_bytea_column_with_a_default_after_an_upgrade() {
+    let query = "-- name: items\nSELECT id FROM items;";
+    let previous = compile_files("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)", query, None).unwrap();
+    let deploy_column = |constraints: &str| {
+        let schema = format!("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, digest bytea {constraints})");
+        compile_files(&schema, query, Some(&previous)).err()
+    };
+    assert!(deploy_column("").is_none());
+    let error = deploy_column("NOT NULL DEFAULT ''");
+    assert!(
+        error.is_none(),
+        "TOOL12: a required bytea column that an earlier release omitted cannot be deployed: {error:?}"
+    );
+}

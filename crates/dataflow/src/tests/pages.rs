@@ -8,7 +8,7 @@ use livejoin_progress::{Frontier, Version};
 use livejoin_sql::{Application, Query};
 
 use super::fixture::{Fixture, compile_application, evaluate_in_memory};
-use crate::{Dataflow, Limits, PlanId, ViewEvent, ViewId};
+use crate::{Dataflow, DataflowError, Limits, PlanId, ViewEvent, ViewId};
 
 /// One query over a project with many issues, without the reference's cost. Every tenth issue has a comment.
 pub struct Project {
@@ -73,18 +73,22 @@ impl Project {
     }
 
     pub fn open_view(&mut self, arguments: &[i64]) -> ViewId {
-        self.create_view(encode_row(arguments.iter().map(|&value| value.into())))
+        self.create_view(encode_row(arguments.iter().map(|&value| value.into()))).unwrap()
     }
 
     pub fn open_view_with_json(&mut self, params: &str) -> ViewId {
+        self.try_open_view(params).unwrap()
+    }
+
+    pub fn try_open_view(&mut self, params: &str) -> Result<ViewId, DataflowError> {
         self.create_view(
             self.query.bind_parameters(&serde_json::from_str(params).unwrap(), &Default::default()).unwrap(),
         )
     }
 
-    fn create_view(&mut self, parameters: Vec<u8>) -> ViewId {
+    fn create_view(&mut self, parameters: Vec<u8>) -> Result<ViewId, DataflowError> {
         let plan = PlanId { fingerprint: self.query.fingerprint, partition: self.query.get_partition(&parameters) };
-        self.dataflow.create_view(plan, &parameters, &"".into()).unwrap()
+        self.dataflow.create_view(plan, &parameters, &"".into())
     }
 
     /// Runs until no work is left, and returns the work.

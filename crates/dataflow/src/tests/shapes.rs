@@ -60,3 +60,17 @@ fn maintain_more_shapes_than_the_cache_retains() {
     project.run();
     views.into_iter().for_each(|view| assert_eq!(project.list_first_column(view), [7]));
 }
+
+#[test]
+#[should_panic(expected = "TOOL16: no deployed index serves two declared orders over a FULL JOIN")]
+fn serve_two_declared_orders_over_a_full_join() {
+    let sql = "-- order: priority = i.priority
+        -- order: title = i.title
+        -- order: team = c.team_id
+        SELECT i.id, c.team_id FROM issues i FULL JOIN comments c ON c.issue_id = i.id
+        WHERE i.project_id = :project_id ORDER BY :order, i.id LIMIT 50";
+    let mut project = Project::new(sql, 10);
+    project.open_view_with_json(r#"{"project_id": 1, "order": [{"priority": "desc"}]}"#);
+    let view = project.try_open_view(r#"{"project_id": 1, "order": [{"priority": "desc"}, {"title": "asc"}]}"#);
+    assert!(view.is_ok(), "TOOL16: no deployed index serves two declared orders over a FULL JOIN: {view:?}");
+}

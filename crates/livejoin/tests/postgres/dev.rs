@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::database::Database;
+use crate::open_operator_bugs::start_with_unprivileged_role;
 
 struct DevProcess<'a> {
     process: Child,
@@ -30,12 +31,19 @@ impl<'a> DevProcess<'a> {
 
     #[track_caller]
     fn wait_for_text(&self, file_name: &str, expected: &str) {
+        self.wait_for_any_text(file_name, &[expected]);
+    }
+
+    /// Returns the file once it contains one of `expected`.
+    #[track_caller]
+    fn wait_for_any_text(&self, file_name: &str, expected: &[&str]) -> String {
         let read_file = |name| fs::read_to_string(self.directory.join(name)).unwrap_or_default();
         let deadline = Instant::now() + Duration::from_secs(60);
-        while !read_file(file_name).contains(expected) {
+        while !expected.iter().any(|text| read_file(file_name).contains(text)) {
             assert!(Instant::now() < deadline, "{file_name} lacks {expected:?}:\n{}", read_file("dev.log"));
             std::thread::sleep(Duration::from_millis(20));
         }
+        read_file(file_name)
     }
 
     fn read_rows(&self) -> Value {
@@ -78,6 +86,20 @@ fn follow_edits_and_migrations_and_start_again_without_the_state() {
     let dev = DevProcess::start(directory, &["--postgres", &url]);
     dev.wait_for_text("dev.log", "livejoin is ready");
     assert_eq!(dev.read_rows(), json!([[1, 7]]));
+}
+
+#[test]
+#[should_panic(expected = "TOOL20: dev fails with the role and the publication of the README")]
+fn start_with_the_role_of_the_readme() {
+    let (_database, url) = start_with_unprivileged_role("");
+    let directory = tempfile::tempdir().unwrap();
+    write_query(directory.path(), "id");
+    let dev = DevProcess::start(directory.path(), &["--postgres", &url]);
+    let log = dev.wait_for_any_text("dev.log", &["livejoin is ready", "once this is corrected"]);
+    assert!(
+        log.contains("livejoin is ready"),
+        "TOOL20: dev fails with the role and the publication of the README: {log}"
+    );
 }
 
 #[test]

@@ -22,6 +22,8 @@ mod migrations;
 mod name_collisions;
 mod name_privileges;
 mod names;
+mod open_deploy_bugs;
+mod open_operator_bugs;
 mod own_writes;
 mod query_isolation;
 mod recorder;

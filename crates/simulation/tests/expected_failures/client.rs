@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 const QUERIES_SQL: &str = "
 -- name: issue_count
 SELECT count(*) FROM issues WHERE team_id = :team_id AND id <> :salt;
+-- name: comment_count
+SELECT count(*) FROM comments WHERE team_id = :team_id AND id <> :salt;
 -- name: pairs
 SELECT count(DISTINCT a.id * 100000 + b.id + :salt) FROM issues a JOIN issues b ON b.team_id = a.team_id
 WHERE a.team_id = :team_id;
@@ -32,13 +34,19 @@ pub fn start_single_engine(config: SimulationConfig) -> Simulation {
     };
     let mut simulation = Simulation::new(config, 2);
     simulation.wait_until_ready();
+    deploy_queries(&mut simulation, "");
+    simulation
+}
+
+/// Deploys the default variant with `QUERIES_SQL` and `added_sql`.
+pub fn deploy_queries(simulation: &mut Simulation, added_sql: &str) {
+    let partition_count = simulation.cluster.config.partition_count;
     simulation.writers.send_control_request(&mut simulation.cluster, || {
-        let mut source = Variant::default().create_source(1);
-        source.queries_sql += QUERIES_SQL;
+        let mut source = Variant::default().create_source(partition_count);
+        source.queries_sql += &format!("{QUERIES_SQL}\n{added_sql}");
         Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
     });
     simulation.run_for(Duration::from_secs(1));
-    simulation
 }
 
 pub fn create_issue(id: i64, team_id: i64, priority: i64) -> Operation {
@@ -114,7 +122,7 @@ impl Client {
         self.send_message(simulation, json!({"type": "subscribe", "subscriptions": requests}));
     }
 
-    fn send_message(&self, simulation: &mut Simulation, message: Value) {
+    pub fn send_message(&self, simulation: &mut Simulation, message: Value) {
         let node = simulation.cluster.list_nodes(Role::Gateway).start;
         let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else {
             panic!("the gateway is down")
@@ -122,16 +130,20 @@ impl Client {
         gateway.handle_client_message(&endpoint, self.connection, &message.to_string());
     }
 
-    /// Returns the unread messages that have results.
-    pub fn take_results(&self, simulation: &mut Simulation) -> Vec<Value> {
+    /// Returns the unread messages.
+    pub fn take_messages(&self, simulation: &mut Simulation) -> Vec<Value> {
         let node = simulation.cluster.list_nodes(Role::Gateway).start;
         let Some(Process::Gateway(gateway)) = &mut simulation.cluster.hosts[node].process else {
             panic!("the gateway is down")
         };
         let texts = std::mem::take(&mut gateway.get_transport_mut().get_socket_mut(self.connection).messages);
         let messages = texts.iter().map(|text| serde_json::from_slice::<Value>(text).unwrap());
-        let messages = messages.inspect(|message| assert_ne!(message["type"], "error", "{message}"));
-        messages.filter(|message| !message["results"][0].is_null()).collect()
+        messages.inspect(|message| assert_ne!(message["type"], "error", "{message}")).collect()
+    }
+
+    /// Returns the unread messages that have results.
+    pub fn take_results(&self, simulation: &mut Simulation) -> Vec<Value> {
+        self.take_messages(simulation).into_iter().filter(|message| !message["results"][0].is_null()).collect()
     }
 
     /// Returns the resume token of each unread message.

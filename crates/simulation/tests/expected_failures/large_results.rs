@@ -1,14 +1,18 @@
 //! What large results and commits delay on a slow link.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use livejoin_cluster::Role;
 use livejoin_simulation::{Operation, Simulation, SimulationConfig, Table};
 use livejoin_test_network::LinkLimits;
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
 use crate::SECOND;
-use crate::client::{Client, UserView, commit_operations, create_issue, insert_issues, start_single_engine};
+use crate::client::{
+    Client, UserView, commit_operations, create_issue, deploy_queries, insert_issues, start_single_engine,
+};
 
 const MEGABYTE: i64 = 1_000_000;
 const LARGE_VIEW: UserView = UserView { query: "padded", team_id: 0, user_id: 0 };
@@ -98,4 +102,56 @@ fn deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine() {
     assert!(measure_large_commit(SECOND) <= Duration::from_millis(1300));
     let delay = measure_large_commit(Duration::from_millis(1700));
     assert!(delay <= 2 * SECOND, "N831: a transfer of over 1.2 s is repeated: {delay:?}");
+}
+
+/// Returns the slowest delivery to a connection with a small view and `own_view_count` of three large ones.
+/// Each large view belongs to another tenant, and together their deltas of `delta_bytes` exceed the gateway's link.
+fn measure_small_view_beside_deltas(delta_bytes: usize, own_view_count: i64) -> Duration {
+    let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
+    // Random text, since a delta of up to 256 KiB is compressed.
+    let text = Alphanumeric.sample_string(&mut simulation.cluster.network.random, delta_bytes);
+    let query_sql = format!("SELECT id, '{text}' AS body FROM issues WHERE team_id = :team_id AND id <> :salt");
+    deploy_queries(simulation, &format!("-- name: random_text\n{query_sql};"));
+    let list_large_views =
+        |count| (0..count).map(|team_id| UserView { query: "random_text", team_id, user_id: team_id + 1 });
+    let other_clients = Vec::from_iter(list_large_views(3).map(|view| Client::open_view(simulation, view)));
+    let views = [UserView { team_id: 3, ..SMALL_VIEW }].into_iter().chain(list_large_views(own_view_count));
+    let client = Client::connect(simulation, &Vec::from_iter(views.map(|view| (view, &Value::Null))));
+    client.wait_for_answer(simulation);
+    limit_links(simulation, Role::Gateway, 2 * MEGABYTE as u32);
+    let (mut pending_commits, mut delay_max) = (VecDeque::new(), Duration::ZERO);
+    for index in 0..240 {
+        let delete = (index >= 3).then(|| Operation::create_delete(Table::Issues, -(index - 2)));
+        let inserts = [create_issue(index + 1, index % 3, 1), create_issue(10_000 + index, 3, 1)];
+        commit_operations(simulation, delete.into_iter().chain(inserts));
+        pending_commits.push_back((simulation.history.get_head().point.version, simulation.get_time()));
+        other_clients.iter().for_each(|client| drop(client.take_results(simulation)));
+        for message in client.take_results(simulation) {
+            let version = serde_json::from_value(message["version"].clone()).unwrap();
+            pending_commits.retain(|(commit_version, _)| *commit_version > version);
+        }
+        let oldest_age = pending_commits.front().map(|(_, committed_at)| simulation.get_time() - *committed_at);
+        delay_max = delay_max.max(oldest_age.unwrap_or_default());
+    }
+    delay_max
+}
+
+#[test]
+#[should_panic(expected = "T2: the gaps of several large views leave their connection no common version")]
+fn deliver_in_time_to_a_connection_with_several_busy_large_views() {
+    let [single_view_delay, delay] = [1, 3].map(|view_count| measure_small_view_beside_deltas(300_000, view_count));
+    assert!(single_view_delay <= 2 * SECOND, "{single_view_delay:?}");
+    assert!(
+        delay <= 2 * SECOND,
+        "T2: the gaps of several large views leave their connection no common version: {delay:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "T4: deltas below 256 KiB bypass the send window, and delay other tenants")]
+fn deliver_in_time_beside_medium_deltas_that_exceed_the_link() {
+    let [large_delta_delay, delay] =
+        [300_000, 220_000].map(|delta_bytes| measure_small_view_beside_deltas(delta_bytes, 0));
+    assert!(large_delta_delay <= 2 * SECOND, "{large_delta_delay:?}");
+    assert!(delay <= 2 * SECOND, "T4: deltas below 256 KiB bypass the send window, and delay other tenants: {delay:?}");
 }

@@ -1,10 +1,14 @@
 //! Open bugs that delay deliveries, scaled down: slow disks replace millions of rows. Times are simulated.
 
 mod client;
+mod engine_faults;
 mod heap;
+mod large_inputs;
 mod large_results;
+mod lost_commits;
 mod resume_delays;
 mod resume_resets;
+mod saturation;
 
 use std::time::Duration;
 

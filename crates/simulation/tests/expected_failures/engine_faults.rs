@@ -1,0 +1,145 @@
+//! The work and the delays that follow the crash, the restart or a short pause of an engine.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_log::DiskLimits;
+use livejoin_simulation::{Query, Simulation, SimulationConfig, View, heal_faults, measure_delays};
+
+use crate::{SECOND, start_simulation};
+
+/// The limit for an engine's failover.
+const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(3);
+/// Each engine draws its settings from the seed, and only some of them show a delay at this scale.
+const SEEDS: Range<u64> = 1..49;
+const TEAM_COUNT: i64 = 16;
+
+/// Asserts that `apply_trigger` adds at most `DELIVERY_DELAY_MAX` to the slowest delivery.
+#[track_caller]
+fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigger: impl FnOnce(&mut Simulation)) {
+    let initial_delay = measure_delays(&mut simulation, 10 * SECOND).delivery;
+    apply_trigger(&mut simulation);
+    measure_delays(&mut simulation, 10 * SECOND);
+    // A pending delivery counts only once it has arrived.
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
+    assert!(delay <= initial_delay + DELIVERY_DELAY_MAX, "{description}: {delay:?}, up from {initial_delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk")]
+fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
+    for seed in SEEDS {
+        let config = SimulationConfig {
+            team_count: 16,
+            in_memory_probability: 0.0,
+            history_bytes_max: 2000,
+            ..Default::default()
+        };
+        let simulation = start_simulation(config, seed, 8000);
+        let engines = simulation.cluster.list_nodes(Role::Engine);
+        for host in &simulation.cluster.hosts[engines.clone()] {
+            host.disk
+                .set_limits(Some(DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) }));
+        }
+        let description = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk";
+        check_added_delay(simulation, description, |simulation| simulation.cluster.crash_process(engines.start, false));
+    }
+}
+
+/// Starts four engines under load, and one tab per team. Every view has its standby.
+fn start_four_engines() -> Simulation {
+    let config = SimulationConfig {
+        engine_count: 4,
+        partition_count: 32,
+        team_count: TEAM_COUNT,
+        tab_count: TEAM_COUNT as usize,
+        in_memory_probability: 0.0,
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    // The engines release what they have loaded before they knew each other.
+    simulation.run_for(35 * SECOND);
+    for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+        tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+    }
+    measure_delays(&mut simulation, 5 * SECOND);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "TIME6: the other engines become unready")]
+fn keep_the_other_engines_ready_while_a_crashed_one_restarts() {
+    let mut simulation = start_four_engines();
+    let mut engines = simulation.cluster.list_nodes(Role::Engine);
+    let crashed_engine = engines.next().unwrap();
+    assert!(engines.clone().all(|node| simulation.cluster.is_ready(node)));
+    simulation.cluster.crash_process(crashed_engine, false);
+    for tenth_count in 0..100 {
+        if tenth_count == 10 {
+            simulation.cluster.start_process(crashed_engine).unwrap();
+        }
+        simulation.run_for(SECOND / 10);
+        let unready_count = engines.clone().filter(|node| !simulation.cluster.is_ready(*node)).count();
+        assert_eq!(unready_count, 0, "TIME6: the other engines become unready");
+    }
+}
+
+#[test]
+#[should_panic(expected = "U49: the other engines load the partitions of a restarting one")]
+fn load_no_partition_on_other_engines_during_a_rolling_restart() {
+    let mut simulation = start_four_engines();
+    let drained_engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+    simulation.cluster.drain_process(drained_engine);
+    simulation.run_until_satisfied(|it| {
+        it.cluster.hosts[drained_engine].process.is_some().then(|| "the engine is draining".to_owned())
+    });
+    let load_count = simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count;
+    assert_eq!(load_count, 0, "U49: the other engines load the partitions of a restarting one");
+}
+
+#[test]
+#[should_panic(expected = "TIME7: after a restart of all engines, resumes read histories from the log")]
+fn resume_from_the_disks_after_a_restart_of_all_engines() {
+    let mut simulation = start_four_engines();
+    let metrics = simulation.cluster.engine_metrics.clone();
+    let initial_read_count = metrics.log_reads.get();
+    simulation.cluster.list_nodes(Role::Engine).for_each(|node| simulation.cluster.crash_process(node, false));
+    simulation.run_for(SECOND);
+    heal_faults(&mut simulation);
+    simulation.run_for(5 * SECOND);
+    simulation.verify_convergence();
+    assert!(metrics.adopted_bases.get() > 0);
+    let read_count = metrics.log_reads.get() - initial_read_count;
+    assert_eq!(read_count, 0, "TIME7: after a restart of all engines, resumes read histories from the log");
+}
+
+/// Returns the number of views that move while the host of one engine takes `pause` out of every 3 s, ten times.
+fn count_moves_during_pauses(pause: Duration) -> u64 {
+    let mut simulation = start_four_engines();
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let initial_move_count = simulation.cluster.gateway_metrics.moved_views.get();
+    for _ in 0..10 {
+        simulation.cluster.hosts[engine].is_paused = true;
+        simulation.run_for(pause);
+        simulation.cluster.hosts[engine].is_paused = false;
+        simulation.run_for(3 * SECOND - pause);
+    }
+    simulation.cluster.gateway_metrics.moved_views.get() - initial_move_count
+}
+
+#[test]
+#[should_panic(expected = "TIME9: views leave an engine and return to it with each short pause")]
+fn move_the_views_of_an_engine_on_a_busy_host_at_most_twice() {
+    assert_eq!(count_moves_during_pauses(SECOND / 10), 0);
+    let move_count = count_moves_during_pauses(SECOND / 2);
+    // The engine serves at most half of the views.
+    assert!(
+        move_count <= TEAM_COUNT as u64,
+        "TIME9: views leave an engine and return to it with each short pause: {move_count} moves"
+    );
+}

@@ -1,0 +1,160 @@
+//! Rewinds, deploys and resumes whose work follows the rows of a whole input, although they change few.
+
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_log::DiskLimits;
+use livejoin_primary::Request;
+use livejoin_progress::Version;
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
+use livejoin_test_network::LinkLimits;
+use livejoin_writer::FanOutLimits;
+
+use crate::SECOND;
+use crate::client::{
+    Client, UserView, commit_operations, create_issue, deploy_queries, insert_issues, restart_engine,
+    start_single_engine,
+};
+
+const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(2);
+const ROW_COUNT: i64 = 8000;
+
+fn create_comment(id: i64, team_id: i64) -> Operation {
+    Operation::create_insert(
+        Table::Comments,
+        id,
+        &[(Column::TeamId, team_id), (Column::IssueId, 1), (Column::Score, 1)],
+    )
+}
+
+/// Opens a view of the comments of team 0. The engine's base also has `comment_count` of team 1, which no view reads.
+fn start_beside_stored_comments(comment_count: i64) -> (Simulation, Client) {
+    let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
+    commit_operations(&mut simulation, (1..=comment_count).map(|id| create_comment(id, 1)));
+    restart_engine(&mut simulation, true);
+    let client = Client::open_view(&mut simulation, UserView { query: "comment_count", team_id: 0, user_id: 0 });
+    client.wait_for_answer(&mut simulation);
+    (simulation, client)
+}
+
+/// Deletes a comment of team 1, and discards that commit after `commit_age`. Returns the delivery time of the next commit.
+fn measure_rewind(simulation: &mut Simulation, client: &Client, commit_age: Duration) -> Duration {
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    commit_operations(simulation, [Operation::create_delete(Table::Comments, 1)]);
+    simulation.run_for(commit_age);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    simulation.run_until_satisfied(|it| {
+        (it.history.get_head().point.version.timeline == timeline).then(|| "the rewind is pending".to_owned())
+    });
+    commit_operations(simulation, [create_comment(-1, 0)]);
+    let committed_at = simulation.get_time();
+    client.wait_for_answer(simulation);
+    simulation.get_time() - committed_at
+}
+
+#[test]
+#[should_panic(expected = "TIME3: a rewind past a commit of over 90 s ago loads its input again")]
+fn load_no_input_for_a_rewind_within_the_retention() {
+    let [recent_load_count, old_load_count] = [5, 95].map(|commit_age_s| {
+        let (mut simulation, client) = start_beside_stored_comments(100);
+        let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+        measure_rewind(&mut simulation, &client, commit_age_s * SECOND);
+        simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count
+    });
+    assert_eq!(recent_load_count, 0);
+    assert_eq!(old_load_count, 0, "TIME3: a rewind past a commit of over 90 s ago loads its input again");
+}
+
+#[test]
+#[should_panic(expected = "TIME5: the first rewind of a stored row sorts its whole input")]
+fn deliver_in_time_after_a_rewind_of_one_row_of_a_large_input() {
+    let [small_input_delay, large_input_delay] = [100, ROW_COUNT].map(|comment_count| {
+        let (mut simulation, client) = start_beside_stored_comments(comment_count);
+        let engine = simulation.cluster.list_nodes(Role::Engine).start;
+        let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
+        simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
+        let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+        let delay = measure_rewind(&mut simulation, &client, 2 * SECOND);
+        assert_eq!(simulation.cluster.engine_metrics.loaded_inputs.get(), initial_load_count);
+        delay
+    });
+    assert!(small_input_delay <= DELIVERY_DELAY_MAX, "{small_input_delay:?}");
+    assert!(
+        large_input_delay <= DELIVERY_DELAY_MAX,
+        "TIME5: the first rewind of a stored row sorts its whole input: {large_input_delay:?}"
+    );
+}
+
+/// Returns how often a join of a routed table is over 2 s behind, during a deploy that adds a query of it with `condition`.
+fn count_stale_reports(condition: &str) -> u64 {
+    let config = SimulationConfig {
+        engine_count: 2,
+        team_count: 1,
+        tab_count: 1,
+        fan_out_limits: FanOutLimits::UNLIMITED,
+        in_memory_probability: 1.0,
+        slice_rows_max: Some(1024),
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    deploy_queries(&mut simulation, "");
+    let create_priority = |id| Operation::create_insert(Table::Priorities, id, &[(Column::Weight, 1)]);
+    commit_operations(&mut simulation, (1..=ROW_COUNT).map(create_priority));
+    simulation.tabs[0].subscribe([View { query: Query::Weights, team_id: 0, user_id: 0 }]);
+    simulation.run_for(40 * SECOND);
+    assert!(simulation.history.get_head().deployment.has_fan_out_routing);
+    for engine in simulation.cluster.list_nodes(Role::Engine) {
+        let limits = LinkLimits { bytes_per_second: 40_000, extra_delay: Duration::ZERO };
+        simulation.cluster.network.limit_links(engine, limits);
+    }
+    deploy_queries(
+        &mut simulation,
+        &format!("-- name: priorities\nSELECT id, weight FROM priorities WHERE {condition};"),
+    );
+    for id in 1..=20 {
+        commit_operations(&mut simulation, [create_issue(id, 0, 1)]);
+        simulation.run_for(SECOND / 2);
+    }
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    simulation.tabs[0].statistics.stale_count
+}
+
+#[test]
+#[should_panic(expected = "TIME4: a join waits for a whole table, since an added query retires its routing")]
+fn deliver_to_a_routed_join_while_a_query_is_added() {
+    assert_eq!(count_stale_reports("id = :id"), 0);
+    let stale_count = count_stale_reports("id = ANY(:ids)");
+    assert_eq!(stale_count, 0, "TIME4: a join waits for a whole table, since an added query retires its routing");
+}
+
+#[test]
+#[should_panic(expected = "TIME1: each resume token of an open view gets its own evaluation")]
+fn share_the_work_of_many_resumes_of_an_open_view() {
+    const TOKEN_COUNT: i64 = 60;
+    let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
+    let view = UserView { query: "pairs", team_id: 0, user_id: 0 };
+    insert_issues(&mut simulation, 1..=150, 0);
+    let client = Client::open_view(&mut simulation, view);
+    client.wait_for_answer(&mut simulation);
+    (1000..1000 + TOKEN_COUNT).for_each(|id| insert_issues(&mut simulation, [id], 0));
+    let tokens = client.take_tokens(&mut simulation);
+    // The deltas of 2,400 commits exceed what an engine merges for one resume.
+    let [recent_delay, old_delay] = [0, 2400].map(|commit_count| {
+        simulation.cluster.config.busy_duration_max = SimulationConfig::default().busy_duration_max;
+        for _ in 0..commit_count / 2 {
+            insert_issues(&mut simulation, [2000], 0);
+            commit_operations(&mut simulation, [Operation::create_delete(Table::Issues, -2000)]);
+        }
+        // Each poll takes 25 ms on average, which replaces millions of rows.
+        simulation.cluster.config.busy_duration_max = SECOND / 20;
+        let answer = Client::resume_view(&mut simulation, view, &tokens).wait_for_answer(&mut simulation);
+        assert_eq!(answer.reset_count, 0);
+        answer.delay
+    });
+    assert!(recent_delay <= DELIVERY_DELAY_MAX, "{recent_delay:?}");
+    assert!(
+        old_delay <= 10 * SECOND,
+        "TIME1: each resume token of an open view gets its own evaluation: {old_delay:?}"
+    );
+}

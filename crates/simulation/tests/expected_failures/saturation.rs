@@ -1,0 +1,172 @@
+//! Engines near their capacity, which is 2,000 indexed or processed rows per second here.
+
+use std::time::Duration;
+
+use livejoin_cluster::{Priority, Reservation, Role};
+use livejoin_primary::Request;
+use livejoin_progress::Version;
+use livejoin_simulation::{Query, Simulation, SimulationConfig, View};
+use livejoin_test_network::Conditions;
+
+use crate::SECOND;
+use crate::client::{commit_operations, create_issue, insert_issues};
+
+const ROW_DURATION: Duration = Duration::from_micros(500);
+const TEAM_COUNT: i64 = 16;
+const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(2);
+const RECOVERY_DURATION_MAX: Duration = Duration::from_secs(10);
+
+/// Two engines. Tab `i` shows the issue counts of team `i`.
+struct Scenario {
+    simulation: Simulation,
+    next_issue_id: i64,
+    /// They leave the engines no memory for standbys.
+    _reservations: Vec<Reservation>,
+}
+
+impl Scenario {
+    fn start(has_standbys: bool) -> Self {
+        let config = SimulationConfig {
+            engine_count: 2,
+            gateway_count: 1,
+            partition_count: TEAM_COUNT as u32,
+            team_count: TEAM_COUNT,
+            tab_count: TEAM_COUNT as usize,
+            in_memory_probability: 0.0,
+            engine_row_duration: ROW_DURATION,
+            slice_rows_max: Some(16),
+            ..Default::default()
+        };
+        let mut simulation = Simulation::new(config, 1);
+        simulation.wait_until_ready();
+        simulation.run_for(5 * SECOND);
+        let reservations = match has_standbys {
+            true => Vec::new(),
+            false => simulation.cluster.exhaust_engine_memory(Priority::Standby),
+        };
+        for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+            tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+        }
+        simulation.run_for(5 * SECOND);
+        let standby_count = simulation.cluster.gateway_metrics.standby_views.get();
+        assert_eq!(standby_count, if has_standbys { TEAM_COUNT } else { 0 });
+        Self { simulation, next_issue_id: 1, _reservations: reservations }
+    }
+
+    /// Inserts issues of all teams in turn, in 10 transactions per second.
+    fn run_load(&mut self, rows_per_second: i64, duration: Duration) {
+        for _ in 0..duration.as_millis() / 100 {
+            let ids = self.next_issue_id..self.next_issue_id + rows_per_second / 10;
+            self.next_issue_id = ids.end;
+            let operations = ids.map(|id| create_issue(id, id % TEAM_COUNT, 1)).collect();
+            self.simulation.writers.add_transaction(&mut self.simulation.history, operations);
+            self.simulation.run_for(SECOND / 10);
+        }
+    }
+
+    /// Returns the time until every tab is current, or `RECOVERY_DURATION_MAX` if that is shorter.
+    fn measure_catch_up(&mut self) -> Duration {
+        let (simulation, mut duration) = (&mut self.simulation, Duration::ZERO);
+        while duration < RECOVERY_DURATION_MAX
+            && (0..simulation.tabs.len()).any(|tab| simulation.find_staleness(tab).is_some())
+        {
+            simulation.run_for(SECOND / 10);
+            duration += SECOND / 10;
+        }
+        duration
+    }
+
+    /// Runs the load for `duration`, and returns its slowest delivery.
+    fn measure_slowest_delivery(&mut self, rows_per_second: i64, duration: Duration) -> Duration {
+        self.simulation.tabs.iter_mut().for_each(|tab| tab.statistics.delay_max = Duration::ZERO);
+        self.run_load(rows_per_second, duration);
+        let catch_up_duration = self.measure_catch_up();
+        self.simulation.tabs.iter().map(|tab| tab.statistics.delay_max).fold(catch_up_duration, Duration::max)
+    }
+}
+
+#[test]
+#[should_panic(expected = "U47: standbys make engines fall behind that keep up without them")]
+fn keep_up_with_a_load_that_the_engines_hold_without_standbys() {
+    let [unprotected_delay, delay] =
+        [false, true].map(|has_standbys| Scenario::start(has_standbys).measure_slowest_delivery(700, 20 * SECOND));
+    assert!(unprotected_delay <= DELIVERY_DELAY_MAX, "{unprotected_delay:?}");
+    assert!(delay <= DELIVERY_DELAY_MAX, "U47: standbys make engines fall behind that keep up without them: {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "TIME10: an overload outlasts its cause")]
+fn recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine() {
+    const ROWS_PER_SECOND: i64 = 400;
+    let mut scenario = Scenario::start(true);
+    assert!(scenario.measure_slowest_delivery(ROWS_PER_SECOND, 10 * SECOND) <= DELIVERY_DELAY_MAX);
+    let Version { timeline, position } = scenario.simulation.history.get_head().point.version;
+    scenario.run_load(ROWS_PER_SECOND, 2 * SECOND);
+    let Simulation { writers, cluster, .. } = &mut scenario.simulation;
+    writers.send_control_request(cluster, || Request::Rewind { timeline, position });
+    scenario.run_load(ROWS_PER_SECOND, SECOND);
+    let engine = scenario.simulation.cluster.list_nodes(Role::Engine).start;
+    scenario.simulation.cluster.crash_process(engine, false);
+    scenario.run_load(ROWS_PER_SECOND, SECOND);
+    scenario.simulation.cluster.start_process(engine).unwrap();
+    scenario.run_load(ROWS_PER_SECOND, RECOVERY_DURATION_MAX);
+    let delay = scenario.measure_slowest_delivery(ROWS_PER_SECOND, 10 * SECOND);
+    assert!(delay <= DELIVERY_DELAY_MAX, "TIME10: an overload outlasts its cause: {delay:?}");
+}
+
+/// Opens ten views of 100 stored rows per second for 8 s, and returns the further time until all have a result.
+fn measure_surge_of_new_views(has_standbys: bool) -> Duration {
+    const VIEW_COUNT: i64 = 80;
+    const ISSUE_COUNT: i64 = 100;
+    let mut scenario = Scenario::start(has_standbys);
+    let create_stored_issue = |index| create_issue(1_000_000 + index, TEAM_COUNT + index / ISSUE_COUNT, 1);
+    // The import is metered, but takes almost no time.
+    scenario.simulation.cluster.config.engine_row_duration = Duration::from_nanos(1);
+    commit_operations(&mut scenario.simulation, (0..VIEW_COUNT * ISSUE_COUNT).map(create_stored_issue));
+    // The rows leave the engines' memory.
+    scenario.simulation.run_for(100 * SECOND);
+    scenario.simulation.cluster.config.engine_row_duration = ROW_DURATION;
+    for team_id in TEAM_COUNT..TEAM_COUNT + VIEW_COUNT {
+        scenario.simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+        scenario.run_load(40, SECOND / 10);
+    }
+    scenario.measure_catch_up()
+}
+
+#[test]
+#[should_panic(expected = "TIME8: with standbys, first results fall behind a surge of new views")]
+fn answer_a_surge_of_new_views_that_the_engines_hold_without_standbys() {
+    let [unprotected_delay, delay] = [false, true].map(measure_surge_of_new_views);
+    assert!(unprotected_delay <= DELIVERY_DELAY_MAX, "{unprotected_delay:?}");
+    assert!(
+        delay <= DELIVERY_DELAY_MAX,
+        "TIME8: with standbys, first results fall behind a surge of new views: {delay:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "U48: an engine that is behind fetches each part by its id")]
+fn fetch_no_single_parts_after_a_surge_of_commits() {
+    // A log server stops pushing parts at a queue of 16 MiB, which is 16 kB here.
+    let conditions = Conditions { queued_bytes_factor: 1000, ..Default::default() };
+    let config = SimulationConfig { conditions, engine_count: 1, tab_count: 0, ..Default::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let [steady_count, surge_count] = [false, true].map(|is_saturated| {
+        let initial_count = simulation.cluster.engine_metrics.reader.fetched_parts.get();
+        for _ in 0..5 {
+            simulation.cluster.hosts[engine].is_paused = is_saturated;
+            for _ in 0..10 {
+                let first_id = simulation.history.transactions.len() as i64 * 200;
+                insert_issues(&mut simulation, first_id + 1..first_id + 200, 0);
+            }
+            simulation.cluster.hosts[engine].is_paused = false;
+            simulation.run_for(SECOND / 10);
+        }
+        simulation.verify_convergence();
+        simulation.cluster.engine_metrics.reader.fetched_parts.get() - initial_count
+    });
+    assert_eq!(steady_count, 0);
+    assert_eq!(surge_count, 0, "U48: an engine that is behind fetches each part by its id");
+}
