@@ -11,3 +11,4 @@ sorted from all rows, and every view of the input waits. This is from the code a
 
 **Test.** The expected failure `deliver_in_time_after_a_rewind_of_one_row_of_a_large_input` in `crates/simulation`. On a slow disk, a delivery takes 0.05 s beside 100
 rows, and 7.8 s beside 8,000.
+Only 2 of 8 seeds of the engine showed that, for a reason that was not examined, so the test tries several.

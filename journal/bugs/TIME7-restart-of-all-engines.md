@@ -5,9 +5,10 @@
 **Symptom.** Results were current 54 s after all engines had restarted from their disks, against the limit of 10 s.
 
 **Cause.** Every view is built again, at about 500 µs each. The engines had adopted all their bases, and still received 25 GB from the log: a base lacks the last 90 s of
-changes, and 48,000 resumes needed 8,000 histories.
+changes, and 48,000 resumes needed 8,000 histories. 3,607 inputs were loaded again.
 
 **State.** Open. No fix has been attempted.
 
-**Test.** The expected failure `resume_from_the_disks_after_a_restart_of_all_engines` in `crates/simulation`. It shows the reads of histories. It does not cover the cost
+**Test.** The expected failure `resume_from_the_disks_after_a_restart_of_all_engines` in `crates/simulation`. It starts the engines 1 s apart, and counts their loads and histories. Whether that also caused those at full size is not confirmed.
+ It does not cover the cost
 of a view, which only a run at full size shows.

@@ -57,3 +57,37 @@ fn keep_a_gateway_ready_while_most_nodes_of_every_role_are_down() {
         }
     });
 }
+
+/// Waits until `finalize-upgrade` succeeds or names gateway-0, and returns whether it names it.
+async fn is_finalization_refused_for_gateway(cluster: &Cluster) -> bool {
+    let mut is_refused = false;
+    let is_decided = async || {
+        let result = cluster.run_command("finalize-upgrade").await;
+        is_refused = result.as_ref().is_err_and(|error| error.contains("gateway-0"));
+        is_refused || result.is_ok()
+    };
+    wait_until("finalize-upgrade has the reports of the running nodes", is_decided).await;
+    is_refused
+}
+
+#[test]
+#[should_panic(expected = "T305: finalize-upgrade forgets a failed node once all others have restarted")]
+fn remember_a_failed_node_across_a_restart_of_all_others() {
+    const OTHER_NODES: [&str; 5] = ["primary-0", "engine-0", "log-0", "log-1", "log-2"];
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&NODES).await;
+        let is_listed = async || cluster.run_command("status --all").await.is_ok_and(|text| text.contains("gateway-0"));
+        wait_until("the other nodes know gateway-0", is_listed).await;
+        cluster.stop_node("gateway-0", Signal::KILL).await;
+        wait_until("gateway-0 prevents a finalization", async || is_finalization_refused_for_gateway(&cluster).await)
+            .await;
+        for node in OTHER_NODES {
+            cluster.stop_node(node, Signal::KILL).await;
+        }
+        cluster.start_nodes(&OTHER_NODES).await;
+        assert!(
+            is_finalization_refused_for_gateway(&cluster).await,
+            "T305: finalize-upgrade forgets a failed node once all others have restarted"
+        );
+    });
+}

@@ -103,19 +103,26 @@ fn load_no_partition_on_other_engines_during_a_rolling_restart() {
 }
 
 #[test]
-#[should_panic(expected = "TIME7: after a restart of all engines, resumes read histories from the log")]
+#[should_panic(expected = "TIME7: after a restart of all engines, rows that their disks have are read from the log")]
 fn resume_from_the_disks_after_a_restart_of_all_engines() {
     let mut simulation = start_four_engines();
     let metrics = simulation.cluster.engine_metrics.clone();
-    let initial_read_count = metrics.log_reads.get();
+    let count_loads_and_histories = || metrics.loaded_inputs.get() + metrics.log_reads.get();
+    let initial_count = count_loads_and_histories();
     simulation.cluster.list_nodes(Role::Engine).for_each(|node| simulation.cluster.crash_process(node, false));
-    simulation.run_for(SECOND);
-    heal_faults(&mut simulation);
+    // Engines with many bases become ready at different times.
+    for node in simulation.cluster.list_nodes(Role::Engine) {
+        simulation.run_for(SECOND);
+        simulation.cluster.start_process(node).unwrap();
+    }
     simulation.run_for(5 * SECOND);
     simulation.verify_convergence();
     assert!(metrics.adopted_bases.get() > 0);
-    let read_count = metrics.log_reads.get() - initial_read_count;
-    assert_eq!(read_count, 0, "TIME7: after a restart of all engines, resumes read histories from the log");
+    let read_count = count_loads_and_histories() - initial_count;
+    assert_eq!(
+        read_count, 0,
+        "TIME7: after a restart of all engines, rows that their disks have are read from the log"
+    );
 }
 
 /// Returns the number of views that move while the host of one engine takes `pause` out of every 3 s, ten times.

@@ -9,6 +9,8 @@ use livejoin_progress::Version;
 use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
 use livejoin_test_network::LinkLimits;
 use livejoin_writer::FanOutLimits;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::SECOND;
 use crate::client::{
@@ -28,9 +30,11 @@ fn create_comment(id: i64, team_id: i64) -> Operation {
 }
 
 /// Opens a view of the comments of team 0. The engine's base also has `comment_count` of team 1, which no view reads.
-fn start_beside_stored_comments(comment_count: i64) -> (Simulation, Client) {
+fn start_beside_stored_comments(comment_count: i64, seed: u64) -> (Simulation, Client) {
     let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
     commit_operations(&mut simulation, (1..=comment_count).map(|id| create_comment(id, 1)));
+    // The restarted engine draws its settings from this.
+    simulation.cluster.network.random = StdRng::seed_from_u64(seed);
     restart_engine(&mut simulation, true);
     let client = Client::open_view(&mut simulation, UserView { query: "comment_count", team_id: 0, user_id: 0 });
     client.wait_for_answer(&mut simulation);
@@ -56,7 +60,7 @@ fn measure_rewind(simulation: &mut Simulation, client: &Client, commit_age: Dura
 #[should_panic(expected = "TIME3: a rewind past a commit of over 90 s ago loads its input again")]
 fn load_no_input_for_a_rewind_within_the_retention() {
     let [recent_load_count, old_load_count] = [5, 95].map(|commit_age_s| {
-        let (mut simulation, client) = start_beside_stored_comments(100);
+        let (mut simulation, client) = start_beside_stored_comments(100, 1);
         let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
         measure_rewind(&mut simulation, &client, commit_age_s * SECOND);
         simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count
@@ -65,24 +69,30 @@ fn load_no_input_for_a_rewind_within_the_retention() {
     assert_eq!(old_load_count, 0, "TIME3: a rewind past a commit of over 90 s ago loads its input again");
 }
 
+/// Returns the delivery time after a rewind of one row beside `comment_count` others, on a disk of 200 kB/s.
+fn measure_rewind_on_slow_disk(comment_count: i64, seed: u64) -> Duration {
+    let (mut simulation, client) = start_beside_stored_comments(comment_count, seed);
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
+    simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
+    let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+    let delay = measure_rewind(&mut simulation, &client, 2 * SECOND);
+    assert_eq!(simulation.cluster.engine_metrics.loaded_inputs.get(), initial_load_count);
+    delay
+}
+
 #[test]
 #[should_panic(expected = "TIME5: the first rewind of a stored row sorts its whole input")]
 fn deliver_in_time_after_a_rewind_of_one_row_of_a_large_input() {
-    let [small_input_delay, large_input_delay] = [100, ROW_COUNT].map(|comment_count| {
-        let (mut simulation, client) = start_beside_stored_comments(comment_count);
-        let engine = simulation.cluster.list_nodes(Role::Engine).start;
-        let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
-        simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
-        let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
-        let delay = measure_rewind(&mut simulation, &client, 2 * SECOND);
-        assert_eq!(simulation.cluster.engine_metrics.loaded_inputs.get(), initial_load_count);
-        delay
-    });
-    assert!(small_input_delay <= DELIVERY_DELAY_MAX, "{small_input_delay:?}");
-    assert!(
-        large_input_delay <= DELIVERY_DELAY_MAX,
-        "TIME5: the first rewind of a stored row sorts its whole input: {large_input_delay:?}"
-    );
+    assert!(measure_rewind_on_slow_disk(100, 1) <= DELIVERY_DELAY_MAX);
+    // About a quarter of the settings that an engine draws show the delay.
+    for seed in 1..33 {
+        let delay = measure_rewind_on_slow_disk(ROW_COUNT, seed);
+        assert!(
+            delay <= DELIVERY_DELAY_MAX,
+            "TIME5: the first rewind of a stored row sorts its whole input: {delay:?}"
+        );
+    }
 }
 
 /// Returns how often a join of a routed table is over 2 s behind, during a deploy that adds a query of it with `condition`.
