@@ -23,3 +23,12 @@ A query without any table cannot wait then.
 
 **What failed.** The first random test paused the source inside a catalog read, whose locks then blocked the test's next migration. It now pauses between transactions.
 Three cases in one scripted test passed on `540a432`, because a copy or another query's wait covered each of them. Each now has its own test with a long backlog.
+With `member = ANY(...)`, the planner filtered a whole index of `pg_auth_members`, so every membership of the server counted as hidden. The count now scans by equality.
+
+**Cost.** The median duration in ms of the check before each batch, from PostgreSQL 15's log, in three alternating runs on a machine with a load of 30 to 50.
+The checks have a fixed share of a core, so under a steady load the batches of the first application are about half again as far apart.
+
+| Application | `540a432` | With the evidence |
+| --- | --- | --- |
+| The 11 queries of `definitions.rs`, with 24 dependencies | 2.19, 2.08, 2.58 | 3.50, 3.34, 3.36 |
+| One query without definitions | 1.47, 1.59, 1.33 | 1.55, 1.61, 1.55 |

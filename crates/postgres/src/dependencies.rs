@@ -27,7 +27,8 @@ const ROLES_SQL: &str = "SELECT CASE WHEN has_table_privilege('pg_authid', 'SELE
 const HIDDEN_ROW_SCANS: [(&str, &str, &[&str]); 6] = [
     (
         ":hidden_memberships",
-        "pg_auth_members WHERE member = ANY(role_ids)",
+        // With `= ANY`, the planner may filter all entries of the index that starts with the role.
+        "unnest(role_ids) id, LATERAL (SELECT FROM pg_auth_members WHERE member = id OFFSET 0) membership",
         &["pg_auth_members_member_role_index", "pg_auth_members_role_member_index"],
     ),
     (":hidden_schemas", "pg_namespace WHERE nspname = schema_name", &["pg_namespace_nspname_index"]),

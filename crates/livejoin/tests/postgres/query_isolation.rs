@@ -148,6 +148,21 @@ fn deliver_beside_a_running_migration_of_a_function_or_a_role() {
 }
 
 #[test]
+fn delay_no_query_for_the_memberships_of_other_roles() {
+    let mut fixture = Fixture::start("1h");
+    let count_waits = |cluster: &Cluster| cluster.read_file("up.log").matches("may have changed").count();
+    // A pause of the source on a busy machine also causes a wait, so one attempt without any suffices.
+    let has_attempt_without_wait = (0..5).any(|_| {
+        fixture.check_users_are_live("the first results");
+        let wait_count = count_waits(&fixture.cluster);
+        fixture.database.execute("GRANT analysts TO analyst; REVOKE analysts FROM analyst");
+        (0..2).for_each(|_| fixture.check_users_are_live("a membership of another role"));
+        count_waits(&fixture.cluster) == wait_count
+    });
+    assert!(has_attempt_without_wait);
+}
+
+#[test]
 fn deliver_beside_a_lock_or_a_running_migration_of_a_view_or_a_policy() {
     let mut fixture = Fixture::start("1h");
     fixture.check_running_migration("LOCK private.issues, labels");
