@@ -27,6 +27,7 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
     async def subscribe(self, *answers):
         """Each of `answers` is the message for the next `subscribe`. `self.socket` is the newest connection."""
         self.requests, remaining_answers = [], list(answers)
+        self.late_update_values = []
 
         async def handle_connection(request):
             self.socket = socket = web.WebSocketResponse()
@@ -34,6 +35,9 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
             async for frame in socket:
                 message = json.loads(frame.data)
                 if message["type"] == "describe":
+                    while self.late_update_values:
+                        await asyncio.sleep(0.7)
+                        await socket.send_json(build_update(self.late_update_values.pop(0)))
                     await socket.send_json({"type": "description"})
                 elif message["type"] == "subscribe":
                     self.requests.append(message["subscriptions"][0])
@@ -63,6 +67,19 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
             await self.socket.send_json(build_update(value))
         time.sleep(0.6)  # noqa: ASYNC251 - A loop's body can block the event loop too.
         self.assertEqual((await self.read_result(results))[0], 50)
+
+    async def test_mark_the_rows_if_messages_arrive_slowly_in_front_of_a_probe(self):
+        results = await self.subscribe(build_first_result(0, 1))
+        await self.read_result(results)
+        self.late_update_values += range(3, 8)
+        result_task = asyncio.create_task(self.read_result(results))
+        await asyncio.sleep(0.7)
+        await self.socket.send_json(build_update(2))
+        value, _ = await result_task
+        # The other updates were sent before the first probe, and take 3.5 s.
+        self.assertIn(value, (2, 7))
+        if value == 2:
+            self.assertEqual((await self.read_result(results))[0], 7)
 
     async def test_resume_after_a_backlog_that_may_have_blocked_the_gateway(self):
         results = await self.subscribe(build_first_result(0, 1), build_first_result(1, 9))

@@ -366,6 +366,7 @@ export class LiveClient {
 
   #handleToken(claimsHash: ClaimsHash, isRevocation: boolean): void {
     this.#connection?.sendLatestToken();
+    this.#store.sentClaimsHashes.add(claimsHash);
     this.#mutations.handleClaims(claimsHash, isRevocation);
     if (!isRevocation || this.#state.status === "closed") return;
     this.#revocation = { claimsHash };

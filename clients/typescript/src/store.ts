@@ -95,6 +95,8 @@ export class ResultStore {
   readonly storedResults: StoredResults;
   /** The claims that the gateway has in force, as of the last applied message. */
   connectionClaimsHash: ClaimsHash | undefined;
+  /** The claims of all tokens since the last revocation. A message that has yet to arrive may be from any of them. */
+  readonly sentClaimsHashes = new Set<ClaimsHash>();
   hasEdits: (query: string) => boolean = () => false;
   version: Version | undefined;
   listEdits: ListEdits = () => [];
@@ -354,7 +356,11 @@ export class ResultStore {
     const subscriptions = [...this.#subscriptionsByKey.values()];
     for (const subscription of subscriptions)
       subscription.isRevoked = subscription.rowSet !== undefined && subscription.claimsHash !== claimsHash;
-    const hasOtherClaims = this.connectionClaimsHash !== claimsHash || subscriptions.some((it) => it.isRevoked);
+    const hasOtherClaims =
+      [this.connectionClaimsHash, ...this.sentClaimsHashes].some((it) => it !== claimsHash) ||
+      subscriptions.some((it) => it.isRevoked);
+    this.sentClaimsHashes.clear();
+    this.sentClaimsHashes.add(claimsHash);
     if (isConnected && hasOtherClaims) {
       const endedIds = [...this.#endedIds, ...this.#subscriptionsById.keys()];
       this.handleMove();

@@ -50,6 +50,21 @@ test("refreshToken resolves with the rows of the new claims, and an unaffected r
   expect(resets).toMatchObject([{ query: "first", reason: "query_changed" }]);
 });
 
+test("a return to the first claims within one round trip shows no rows of the second", async () => {
+  const { client, claims, socket, first } = await openClient();
+  for (const sub of ["bob", "ada"]) {
+    claims.sub = sub;
+    void client.refreshToken();
+    await socket.takeMessages();
+  }
+  socket.emitMessage({ type: "refreshed", expires_at: 0 });
+  socket.emitSubscribed([1, 6], { ...buildResult(3, 99), reset: "expired" }, { id: 4, resumed: true });
+  socket.emitMessage({ type: "refreshed", expires_at: 0 });
+  socket.emitSubscribed([1, 6], { id: 5, resumed: true }, { id: 6, resumed: true });
+  expect(first.results.flatMap((result) => result.rows ?? [])).not.toContainEqual({ value: 99 });
+  expect(client.getResult("first", {})).toMatchObject({ status: "live", rows: [{ value: 1 }] });
+});
+
 test.each(["silent", "disconnected"])("refreshToken hides the previous rows if the gateway is %s", async (state) => {
   const { client, claims, socket } = await openClient();
   if (state === "disconnected") socket.emitEvent("close");

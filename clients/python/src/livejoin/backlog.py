@@ -2,7 +2,7 @@
 
 import time
 
-#: A probe is sent once the buffers were last known to be empty this long ago.
+#: The shortest time between two probes, unless the results are stale.
 PROBE_INTERVAL_S = 0.25
 #: Beyond this, messages are applied without a result until a probe is answered.
 BACKLOG_AGE_MAX_S = 0.5
@@ -22,6 +22,7 @@ class Backlog:
         #: Every message that the gateway had sent by this time has been applied.
         self._drained_at = time.monotonic()
         self._probe_sent_at: float | None = None
+        self._next_probe_at = self._drained_at + PROBE_INTERVAL_S
         self._read_started_at = self._drained_at
         self._is_probe_answered = False
         self._age_max_s = 0.0
@@ -37,9 +38,10 @@ class Backlog:
 
     def start_probe(self) -> bool:
         """Returns whether to send a probe now."""
-        if self._probe_sent_at is not None or time.monotonic() - self._drained_at < PROBE_INTERVAL_S:
+        if self._probe_sent_at is not None or (time.monotonic() < self._next_probe_at and not self.is_stale):
             return False
         self._probe_sent_at = time.monotonic()
+        self._next_probe_at = self._probe_sent_at + PROBE_INTERVAL_S
         return True
 
     def record_message(self, size_bytes: int) -> None:
@@ -57,9 +59,9 @@ class Backlog:
             self.is_stale = time.monotonic() - self._drained_at >= STALENESS_THRESHOLD_S
 
     def record_idle_time(self, idle_time: float) -> None:
-        """Records that the buffers were empty at `idle_time`."""
-        self._drained_at = max(self._drained_at, idle_time)
-        self.is_stale = False
+        """Records that no message was complete at `idle_time`. An unanswered probe shows that some were on their way."""
+        if self._probe_sent_at is None:
+            self._drained_at = max(self._drained_at, idle_time)
 
     def is_drained(self) -> bool:
         """Returns whether the applied messages are as recent as the network allows."""
