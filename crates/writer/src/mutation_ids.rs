@@ -63,13 +63,15 @@ impl MutationId {
     }
 }
 
-/// Writes the row of `MUTATION_TABLE` that belongs to `system_row`, and appends `partition` to that.
+/// Writes the row of `MUTATION_TABLE` that belongs to `system_row`, and lists `partition` there.
 fn add_mutation_row(commit: &mut impl OpenCommit, system_row: &mut Vec<u8>, partition: PartitionId) {
     let [timeline, position, client_id, sequence] = [0, 1, 2, 3].map(|index| Row::new(system_row).get(index));
     let (key, row) = (encode_key([client_id, sequence]), encode_row([client_id, sequence, timeline, position]));
     let change = Change { position: commit.get_version().position, key: &key, row: Some(&row) };
     commit.add_log_change(StreamId { table: MUTATION_TABLE, partition }, change);
-    append_datum(system_row, Datum::Integer(partition.0.into()));
+    if iterate_partitions(system_row).all(|listed_partition| listed_partition != partition) {
+        append_datum(system_row, Datum::Integer(partition.0.into()));
+    }
 }
 
 /// Deletes the rows of `MUTATION_TABLE` that belong to the system row `key`, except in `kept_partition`.
@@ -134,7 +136,8 @@ impl KeyBuckets {
             for key in Vec::from_iter(commit.get_store().iterate_keys(stream).map(Cow::into_owned)) {
                 let stored = commit.get_store().get_row(SYSTEM_TABLE, &key).expect("the bucket has the key");
                 let partition = get_partition(Row::new(&stored.row).get(2), partition_count);
-                if is_client_mutation(&stored.row) && iterate_partitions(&stored.row).all(|it| it != partition) {
+                // A listed partition may lack the row, since a backup has only the partitions of its application.
+                if is_client_mutation(&stored.row) {
                     let mut system_row = stored.row.into_owned();
                     add_mutation_row(commit, &mut system_row, partition);
                     let position = commit.get_version().position;
@@ -232,8 +235,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn keep_each_id_for_five_minutes_and_bound_the_row_count() {
+    fn create_replica() -> WriterReplica {
         let mut replica = WriterReplica::create_detached(ReaderConfig {
             log_servers: vec!["log".into()],
             seed: 1,
@@ -241,6 +243,23 @@ mod tests {
         });
         replica.enable_undo(0);
         replica.set_application(Some(Application::compile(&ApplicationSource::default(), None).unwrap().into()));
+        replica
+    }
+
+    #[test]
+    fn copy_a_row_again_to_a_partition_that_a_backup_may_have_omitted() {
+        let (replica, now, mut row_count) = (&mut create_replica(), Instant::now(), 0);
+        let buckets = &mut KeyBuckets::new(replica.get_store(), now);
+        let add_change = |stream: StreamId, _: Change<'_>| row_count += usize::from(stream.table == MUTATION_TABLE);
+        let commit = &mut ReplicaCommit { replica, version: Version::new(1, 1), add_change };
+        MutationId::new(b"00000000-0000-4000-8000-000000000001:1").unwrap().write_rows(commit, buckets, now);
+        [500, 7, 500].into_iter().for_each(|count| buckets.copy_mutation_rows(commit, count, usize::MAX));
+        assert_eq!(row_count, 4);
+    }
+
+    #[test]
+    fn keep_each_id_for_five_minutes_and_bound_the_row_count() {
+        let mut replica = create_replica();
         let started_at = Instant::now();
         let mut mutation_ids = MutationIds::new(replica.get_store(), started_at);
         let client_id = "00000000-0000-4000-8000-000000000000";

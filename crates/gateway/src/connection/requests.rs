@@ -52,6 +52,7 @@ impl Connection {
             )),
             (ClientMessage::Describe { previous }, true) => {
                 self.set_previous_version(services, previous);
+                self.report_result_age(services);
                 let Services { log_tag, config, output, .. } = services;
                 self.unissued_ranges_revision.get_or_insert(0);
                 output.append_message(&ServerMessage::Description {
@@ -64,6 +65,7 @@ impl Connection {
             }
             (ClientMessage::Refresh { token }, true) => {
                 let expires_at = self.authenticate_token(services, &token, WEBSOCKET_BYTES)?;
+                self.report_result_age(services);
                 services.output.append_message(&ServerMessage::Refreshed { expires_at });
                 self.apply_claims(services)
             }

@@ -133,6 +133,15 @@ impl Connection {
         }
     }
 
+    /// Precedes the answer to a request, from which a client may conclude that it has all results up to that request.
+    pub(super) fn report_result_age(&mut self, services: &mut Services) {
+        if !self.active_subscriptions.is_empty()
+            && let Some(version) = self.find_unchanged_version(&services.engines)
+        {
+            self.report_version_age(services, version);
+        }
+    }
+
     /// Reports a change of staleness between two periodic checks.
     pub(super) fn refresh_staleness(&mut self, services: &mut Services) {
         self.lag.measure_frontier(&self.active_subscriptions, services);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Node;
 use livejoin_gateway::{GatewayConfig, Termination};
-use livejoin_protocol::client::StaleCause;
+use livejoin_protocol::client::{ClientMessage, StaleCause};
 use serde_json::json;
 
 use crate::harness::{Client, Cluster, Table, sign_token};
@@ -98,4 +98,23 @@ fn state_the_age_of_a_one_shot_answer() {
     cluster.run_for_ms(1200);
     let answer = cluster.run_query("items", 0).unwrap();
     assert!(matches!(answer["age_ms"].as_u64(), Some(1200..1500)) && answer.get("stale").is_none(), "{answer}");
+}
+
+#[test]
+fn report_staleness_before_the_answer_to_a_request_that_has_waited_through_a_pause() {
+    let refresh = ClientMessage::Refresh { token: sign_token(json!({"exp": 3600})) };
+    for (request, answer_name) in [(ClientMessage::Describe { previous: None }, "description"), (refresh, "refreshed")]
+    {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.run_for_ms(3000);
+        take_event_names(&mut cluster, client);
+        cluster.commit_change(0);
+        cluster.network.elapsed += Duration::from_secs(4);
+        cluster.send_message(client, request);
+        cluster.run_for_ms(1000);
+        let names = take_event_names(&mut cluster, client);
+        assert_eq!(names[..2], ["stale", answer_name]);
+        assert_eq!(names.last().unwrap(), "current");
+    }
 }

@@ -160,15 +160,20 @@ fn check_cases(arguments: &[&str], after_change: impl Fn(&Cluster)) {
             let result = run_query(&cluster, &mut client, &format!("q{index}"));
             match failing_column.filter(|_| change_sql == BREAK_SQL) {
                 Some(column) => {
-                    let table = if column == "id" { "shapes" } else { "items" };
+                    let (table, key) = if column == "id" { ("shapes", "?") } else { ("items", "1") };
                     let expected = format!("column \"{column}\" of table \"{table}\" cannot be read: ");
                     assert!(result.as_ref().is_err_and(|message| message.contains(&expected)), "{sql}: {result:?}");
+                    let logged_text = format!(
+                        "\\\"{column}\\\" of table \\\"{table}\\\" cannot be read in the row with key (id)=({key})"
+                    );
+                    let is_logged =
+                        |line: &str| line.contains(&format!(r#""query":"q{index}""#)) && line.contains(&logged_text);
+                    cluster.wait_until("the key is logged", || cluster.read_file("up.log").lines().any(is_logged));
                 }
                 None => assert_eq!(result, Ok(query_rows(&mut client, sql)), "{sql}"),
             }
         }
     }
-    cluster.wait_for_log_message("cannot be read in the row with key (id)=(1)");
     assert_eq!(cluster.get_timeline(), 1);
 }
 
@@ -205,7 +210,10 @@ fn fail_only_the_pages_of_a_key_whose_order_has_an_unreadable_value() {
             let result = run_query(cluster, client, &format!("q{index}"));
             match is_readable || index % 2 == 0 {
                 true => assert_eq!(result, Ok(query_rows(client, sql)), "{sql}"),
-                false => assert!(result.as_ref().is_err_and(|it| it.contains("cannot be read")), "{sql}: {result:?}"),
+                false => assert!(
+                    result.as_ref().is_err_and(|it| it.contains(r#""tags" of table "items" cannot be read"#)),
+                    "{sql}: {result:?}"
+                ),
             }
         }
     }
