@@ -16,6 +16,8 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The corpus and generated policies against PostgreSQL](corpus-comparison.md)
 - [The cost of a membership policy](policy-cost.md)
 - [Policies, views and SQL functions are inlined by the binder](inlined-definitions.md)
+- [Resolving names and privileges](name-resolution.md)
+- [A plan's identity](plan-identity.md)
 - [A shape is a part of the parameter row](declared-filters.md)
 - [Ordered indexes and pages](ordered-reads.md)
 - [Limits and aggregates beyond the first table](limit-pushdown.md)
@@ -29,6 +31,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Row encoding](row-encoding.md)
 - [Collations](collations.md)
 - [Guards that are safe by construction](guards.md)
+- [What a client can change in a guarded query](guard-dependencies.md)
 - [Deploys that keep open tabs](compatible-deploys.md), with V2, V3 and V6
 - [Isolation from large results and transactions](isolation.md)
 
@@ -54,6 +57,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Continuing on a synchronized slot](synchronized-slots.md)
 - [Snapshots, schema changes and large transactions](postgres-reloads.md)
 - [Changing one table at a time](postgres-migrations.md)
+- [A query publishes only proven intervals](proven-intervals.md)
 
 ## Gateways and clients
 
@@ -64,12 +68,14 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The tail and the gateways' time after affinity](time-slices.md)
 - [The tail at the peak](peak-tail.md)
 - [Large results and floods in the gateway](gateway-isolation.md)
+- [What a client may allocate on a gateway](gateway-memory.md)
 - [One recovery path in the gateway](gateway-recovery.md)
 - [The bytes of a rewind's resets](reset-pacing.md)
 - [Result rows in the gateway](gateway-result-cache.md)
 - [Staleness, suspension and leaving a gateway](freshness.md)
 - [Measuring age by round trips](round-trip-age.md)
 - [The TypeScript client](typescript-client.md)
+- [A client's rows carry their claims and their version](client-row-validity.md)
 - [Optimistic writes](optimistic-writes.md), with V7 and V8
 - [Server-sent events](server-sent-events.md)
 - [Server rendering, cached results and `livejoin dev`](server-rendering.md)
@@ -84,6 +90,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Restarting an engine from its disk](engine-restart.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
+- [Admitting work by memory that is known only while it runs](memory-admission.md)
 - [One mechanism for resumes](resumes-with-as-of.md)
 - [Large bodies beside small deltas](large-bodies.md)
 - [Standby views](standby-views.md)

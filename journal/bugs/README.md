@@ -81,8 +81,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | H20 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
 | H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
 | H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
-| H23 | fixed | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
-| H24 | limit | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
+| H23 | **partly fixed** | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
+| H24 | **open** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
 | H25 | fixed | [a periodic `TRUNCATE` starves a reload](H25-truncation-starves-reload.md) |
 | H26 | fixed | [a snapshot deadlocks with a migration](H26-snapshot-deadlock.md) |
 | H27 | fixed | [a source keeps a connection whose backend is gone](H27-lost-backend.md) |
@@ -256,7 +256,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
-| N302 | limit | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
+| N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
 | N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
@@ -403,7 +403,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N798 | fixed | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
 | N800 | fixed | [a deposed primary attested old rows](N800-deposed-primary-attests-old-rows.md) |
 | N851 | fixed | [a delay on a link was adopted as a clock offset](N851-delay-adopted-as-an-offset.md) |
-| N920 | limit | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
+| N920 | **open** | [the primary's round trip to the log counts as lag](N920-round-trip-of-the-primary-counts-as-lag.md) |
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
 | N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
 | N922 | fixed | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
@@ -484,6 +484,107 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | E1 | fixed | [`now()` was NULL after a rewind](E1-null-time.md) |
 | E7 | fixed | [an omitted computed default was stored as NULL](E7-omitted-default.md) |
 | E10 | fixed | [a clock that was once far ahead kept `now()` there](E10-clock-from-the-future.md) |
+| LEAK1, WRONG6 | fixed | [a changed definition kept its old plan](LEAK1-definition-at-another-reference.md) |
+| LEAK2 | fixed | [a function read the wrong table on its search path](LEAK2-function-search-path.md) |
+| LEAK3 | fixed | [a long or escaped table name skipped all policies](LEAK3-long-table-name.md) |
+| LEAK4 | fixed | [access continued after a role had lost a schema](LEAK4-schema-usage-not-watched.md) |
+| LEAK5 | fixed | [a function ran without `USAGE` on its schema](LEAK5-function-in-denied-schema.md) |
+| LEAK6 | **partly fixed** | [a reverted policy was never applied](LEAK6-reverted-definition.md) |
+| LEAK7 | fixed | [a policy that changed during a copy applied to earlier versions](LEAK7-definition-during-copy.md) |
+| LEAK8, WRONG8 | fixed | [an inlined call had the name, collation and scale of its body](LEAK8-call-keeps-properties-of-its-body.md) |
+| LEAK9, E11, U28 | **partly fixed** | [the checker took a client's choice for a join](LEAK9-client-selects-rows-through-a-subquery.md) |
+| LEAK10 | fixed | [a token without an optional claim got more rows](LEAK10-null-test-exempts-every-use.md) |
+| LEAK11, U29 | **partly fixed** | [`schema.sql` skipped clauses that restrict a role](LEAK11-schema-file-skips-access-clauses.md) |
+| LEAK12 | fixed | [an error quoted the value of a hidden row](LEAK12-error-quotes-hidden-value.md) |
+| LEAK13 | fixed | [the cache returned a previous user's rows](LEAK13-cache-of-previous-claims.md) |
+| LEAK14 | fixed | [a move used the previous user's token](LEAK14-move-with-previous-token.md) |
+| LEAK15 | fixed | [a command sent the admin token to a proxy](LEAK15-admin-token-sent-to-proxy.md) |
+| WRONG1 | fixed | [`livejoin.mutations` confirmed a lost commit](WRONG1-lost-mutation-confirmed.md) |
+| WRONG2 | fixed | [an error of a half-applied transaction ended subscriptions](WRONG2-failure-of-half-a-transaction.md) |
+| WRONG3 | **partly fixed** | [rows of `livejoin.mutations` vanished](WRONG3-mutation-rows-vanish.md) |
+| WRONG4 | fixed | [an optimistic row showed twice](WRONG4-doubled-optimistic-row.md) |
+| WRONG5 | fixed | [`loadMore` brought deleted rows back](WRONG5-load-more-from-cache.md) |
+| WRONG7 | fixed | [another overload ran than in PostgreSQL](WRONG7-unsupported-overload.md) |
+| WRONG9 | fixed | [server-sent events showed old rows as current](WRONG9-event-stream-staleness.md) |
+| WRONG10 | fixed | [a slow Python loop got old rows as current](WRONG10-python-backlog.md) |
+| WRONG11 | fixed | [cached and preloaded rows ignored mutations](WRONG11-stored-rows-and-mutations.md) |
+| MEM1 | fixed | [an import beside one open page aborted the engine](MEM1-import-aborts-engine.md) |
+| MEM2 | fixed | [concurrent first results deadlocked an engine](MEM2-first-results-deadlock.md) |
+| MEM3 | fixed | [unfinished standbys kept resumes from ever finishing](MEM3-unfinished-standbys-block-recovery.md) |
+| MEM4 | fixed | [concurrent joins aborted both engines in a loop](MEM4-first-results-abort-engines.md) |
+| MEM5 | fixed | [one user's parameters aborted a gateway](MEM5-uncharged-requests.md) |
+| MEM6 | fixed | [closed views kept their memory while their lane had another view](MEM6-closed-views-keep-memory.md) |
+| PG3 | fixed | [one locked table stopped all queries](PG3-lock-blocks-catalog-read.md) |
+| PG4, PG7 | fixed | [a migration delayed the queries of other tables](PG4-migration-stalls-all-tables.md) |
+| PG6 | fixed | [a query that failed for 5 s lost its tables](PG6-failed-query-discards-tables.md) |
+| TIME1 | **open** | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
+| TIME2 | **open** | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
+| TIME3 | **open** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
+| TIME4 | **open** | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
+| TIME5 | **open** | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
+| TIME6 | **open** | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
+| TIME7 | **open** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
+| TIME8 | **open** | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
+| TIME9 | **open** | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
+| TIME10 | **open** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
+| TOOL1 | fixed | [HAProxy kept tabs from the ready gateway](TOOL1-haproxy-prefers-unavailable-gateways.md) |
+| TOOL2 | fixed | [a large transaction disconnected all proxied writers](TOOL2-status-waits-for-large-transaction.md) |
+| TOOL3 | fixed | [HAProxy reported a long deploy as failed](TOOL3-haproxy-ends-long-deploy.md) |
+| TOOL4 | fixed | [`finalize-upgrade` ignored a silent old node](TOOL4-finalize-ignores-silent-node.md) |
+| TOOL5 | fixed | [an edit of a row with a large float threw](TOOL5-large-float-in-edit.md) |
+| TOOL6 | fixed | [two large results never rendered under Suspense](TOOL6-suspense-with-large-results.md) |
+| TOOL7 | fixed | [`livejoin subscribe` never connected on a terminal](TOOL7-subscribe-never-connects.md) |
+| TOOL8 | fixed | [a token's expiry during a resume ended a Python subscription](TOOL8-python-token-expiry.md) |
+| TOOL9 | fixed | [a first `mutate` without a gateway never settled](TOOL9-mutate-without-gateway.md) |
+| TOOL10 | fixed | [the limit on guarded elements caused a request loop](TOOL10-guard-limit-loop.md) |
+| TOOL11 | fixed | [a missing `--app` directory prevented a writer's restart](TOOL11-unused-directory-prevents-start.md) |
+| TOOL12 | **open** | [no deploy is accepted for a required `bytea` column of `0a24ba4`](TOOL12-required-bytea-after-upgrade.md) |
+| TOOL13 | **open** | [a rolled-back node keeps leaving the member list after a restore](TOOL13-gossip-version-after-restore.md) |
+| TOOL14 | **open** | [`livejoin up` never deploys an edit from before its first start after an upgrade](TOOL14-up-misses-an-edit.md) |
+| TOOL15 | fixed | [a rewind on the highest timeline aborted the primaries](TOOL15-highest-timeline.md) |
+| TOOL16 | **open** | [two declared orders over a `FULL JOIN` are refused](TOOL16-declared-orders-over-full-join.md) |
+| TOOL17 | fixed | [two refusals named the wrong cause](TOOL17-refusals-name-the-wrong-cause.md) |
+| TOOL18 | fixed | [the generated type of a large float in built `jsonb` was wrong](TOOL18-large-float-in-jsonb.md) |
+| TOOL19 | **open** | [`livejoin status` has no notice of a deploy that waits for a transaction](TOOL19-no-notice-of-a-waiting-deploy.md) |
+| TOOL20 | **open** | [misleading reports and failing commands with the role of the README](TOOL20-unprivileged-role.md) |
+| TOOL21 | fixed | [a new filter set `isLoadingMore`](TOOL21-is-loading-more.md) |
+| TOOL22 | **open** | [the demo's failed title overwrites a newer one](TOOL22-failed-title-overwrites-a-newer-one.md) |
+| TOOL23 | **open** | [the demo repeats, loses and reorders writes](TOOL23-demo-repeats-and-reorders-writes.md) |
+| TOOL24 | **open** | [the demo's list is cut off, and does not mark old rows](TOOL24-demo-list-is-cut-off.md) |
+| TOOL25 | fixed | [the cost of a query counted each file once per index](TOOL25-disk-cost-counts-files-repeatedly.md) |
+| T1 | fixed | [a resent pipeline applied a transaction after a later one](T1-resent-rejection-commits-late.md) |
+| T2 | **open** | [several large, busy views stall their connection](T2-unaligned-gaps-stall-a-connection.md) |
+| T3 | fixed | [a drain omitted an event stream without a first result](T3-drain-of-starting-event-stream.md) |
+| T4 | **open** | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
+| T5 | fixed | [a voter that stopped just after another fell silent could not restart](T5-clean-stop-names-a-silent-witness.md) |
+| T6 | **open** | [a gateway that stops as soon as its replacement is ready moves no tab](T6-drain-misses-a-new-gateway.md) |
+| T7 | fixed | [keys never expired between frequent failovers](T7-keys-never-expire.md) |
+| T101 | fixed | [a paused tab painted old rows as `live`](T101-queued-message-after-pause.md) |
+| T102 | fixed | [a committed `mutate` was rejected](T102-round-trip-of-another-mutation.md) |
+| T103 | fixed | [a gateway that was lost during a large message left old rows current](T103-gateway-lost-in-large-message.md) |
+| T104 | fixed | [`mutate` resolved for a commit that a rewind had discarded](T104-mutate-confirms-rewound-commit.md) |
+| T105 | fixed | [one table that could not be replicated blocked every deploy](T105-unreplicable-table-blocks-deploys.md) |
+| T106 | fixed | [a change between 0 and -0 inside an array was dropped](T106-nested-negative-zero.md) |
+| T201 | fixed | [a source built on an interrupted restore](T201-source-on-interrupted-restore.md) |
+| T202 | fixed | [a reload completed a deploy that had to fail](T202-reload-adopts-failing-deploy.md) |
+| T203 | **open** | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
+| T305 | **open** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
+| J1 | fixed | [a live update could wait for memory for ever](J1-updates-wait-for-memory.md) |
+| J2 | fixed | [a node never closed the link of a silent peer](J2-silent-peers.md) |
+| J3 | fixed | [a drain waited for standbys that their target refused](J3-drain-waits-for-refused-standby.md) |
+| U7 | fixed | [a definition used the built-in operator instead of a user-defined one](U7-operator-in-definition.md) |
+| U10 | **open** | [ICU's comparison contradicts its sort keys](U10-combining-marks-under-icu.md) |
+| U13 | limit | [a client that does not know `outcome_unknown` gets `rewound`](U13-old-client-gets-rewound.md) |
+| U18 | fixed | [a copy reset the subscriptions of its table](U18-copy-resets-subscriptions.md) |
+| U20 | fixed | [a change of claims was reported as `expired`](U20-expired-after-claim-change.md) |
+| U27 | fixed | [a revoked user passed an outdated policy](U27-outdated-policy.md) |
+| U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
+| U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md) |
+| U45 | **partly fixed** | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
+| U47 | **open** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
+| U48 | **open** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
+| U49 | **open** | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
+| A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |
 
 ## Without a number
 
