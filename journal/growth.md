@@ -1,0 +1,38 @@
+# Does use level off under a steady load?
+
+## The problem
+
+At full size, with deletes balancing inserts, the engines' disks grew from 72 to 114 GB in 7 minutes, their memory from 46 to 60 GiB, and each primary's from 23.4 to 26.2 GiB. An earlier run grew
+from 60 to 92 GiB, and from 1.15M to 1.53M gateway views.
+
+## The runs
+
+`livejoin bench --gateways 3 --engines 3 --zones 3 --duration 1800` on three shared cores, sampled by `scripts/sample_usage.py`. From 420 s on, every 270 s had a reconnect of all tabs, a deploy that adds
+a query, a failover that loses 2 s, and a SIGKILL of the same engine. Figures are MiB, summed over a role's nodes, and medians of the 5 minutes that end at each time.
+
+The release build of `540a432`, with `--scale 0.01`. None of 24M results was wrong.
+
+| | 5 min | 10 | 15 | 20 | 25 | 30 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Engines, disk | 662 | 952 | 1,244 | 1,391 | 1,550 | 1,678 |
+| Engines, resident | 1,053 | 1,143 | 1,219 | 1,247 | 1,267 | 1,312 |
+| Gateways, resident | 171 | 182 | 186 | 186 | 189 | 189 |
+| Gateways, number of views | 11,070 | 11,267 | 12,244 | 12,476 | 13,001 | 13,279 |
+| Log servers, disk | 934 | 1,132 | 1,297 | 1,353 | 1,396 | 1,438 |
+| Log servers, resident | 598 | 765 | 886 | 968 | 950 | 967 |
+| Primaries, resident | 858 | 1,047 | 1,093 | 1,145 | 1,161 | 1,197 |
+
+## What grows
+
+| Growth | Cause | Bound |
+| --- | --- | --- |
+| The disk of the engine that restarts | [A bug](bugs/U44-old-bases-across-restarts.md) | Fixed after these runs |
+| The other engines' disks: 407 at first, 767 after 12 minutes, 893 after 30 | One engine's 515 MB by the age of its files, at 23 minutes: 174 from the load, 51 from the minutes of the first failover, when most indexes were built, 34 of older upper layers, and 256 from the last 6 minutes. Those are current layers and the ones that they replaced, which stay for 330 s | By design: upper layers hold a quarter of the rows, uncompressed. The rate of rewrites rises until the bottom layers are rewritten too, which had only begun |
+| Primaries | The undo log fills its 128 MiB, and an updated row is stored uncompressed. Freed memory is never returned | `--undo-bytes`, and the size of the rows |
+| Log servers | One retention period of changes, and then dead blocks until a compaction | [The reference](../docs/reference/log.md#retention-and-compaction) |
+| Engines' memory | The history and the cache of rows fill. Then it follows the views | Their options, and the pool |
+| Views | A tab that resumes on another gateway never returns to its partition's home. Views were constant until the first reconnect, and each one added about 4% | The level of `--no-affinity`. **Open** |
+
+The full-size runs were shorter than these periods. Their causes are inferred from these runs, and not measured there.
+
+Moving resumed tabs home needs a pace, a check that the home has room, and protection for a client that cannot reach it. None of that can be judged below full size, so it was not attempted.
