@@ -14,3 +14,5 @@ as well would add state and no safety. Routings used the same id to recognize eq
 
 **Cost.** Engines evaluate each view once at its past version. The copies themselves remain, with their wait, so the expected failures of N91, N22, K19 and N874 stay.
 An engine that restarts during the copy resets a result that has changed ([N151](N151-resume-across-a-copy.md)).
+
+The history checker for PostgreSQL had accepted a reset after a large transaction or a rewrite. It no longer does, and passed a run with four copies.

@@ -15,8 +15,8 @@ DELIVERY_TIMEOUT_S = 2
 RECOVERY_TIMEOUT_S = 10
 # For the recorder's own scheduling, and the transfer of `stale`.
 STALENESS_TOLERANCE_S = 0.5
-# Each can change a policy or copy a table. A large transaction does so after an unreported rollback or a fault.
-RESET_CAUSES = ("policy", "rewrite", "reload", "large")
+# The copy of a single table keeps its subscriptions.
+RESET_CAUSES = ("policy", "reload")
 # A gateway that does not run cannot send `stale`.
 GATEWAY_STALLS = {"pause gateway", "throttle gateway"}
 
