@@ -255,3 +255,25 @@ SELECT count(*), sum(length(body)) FROM issues WHERE team_id = :jwt_team_id AND 
         assert!(Instant::now() < deadline, "another tenant is still refused: {answer}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "U38: the rows of --in-memory exceed the budget")]
+async fn keep_an_engine_without_a_disk_within_its_budget() {
+    let arguments = ["--in-memory".to_owned(), format!("--memory-bytes-max={BUDGET_MIB}MiB")];
+    let arguments = arguments.map(|argument| format!("--engine-arg={argument}"));
+    let arguments = [&arguments[..], &["--engines=1".to_owned()]].concat();
+    let cluster =
+        Cluster::start_with_arguments(TempDir::new().unwrap(), &create_application(QUERIES), &arguments).await;
+    let mut tab = Tab::open(&cluster, "issue_totals", 0);
+    tab.wait_for_state(Instant::now() + TIMEOUT, |state| state.rows.is_some()).await;
+    let (body, row_count) = ("x".repeat(BODY_BYTES), (BUDGET_MIB << 20) / BODY_BYTES + TEAM_ROW_COUNT);
+    for start in (0..row_count).step_by(TEAM_ROW_COUNT) {
+        let rows = (start..).take(TEAM_ROW_COUNT).map(|id| format!(r#"[{id},1,"{body}"]"#));
+        load_rows(&cluster, "issues", &["id", "team_id", "body"], rows).await;
+    }
+    cluster.commit_operations([build_insert("issues", json!({"id": -1, "team_id": 0, "body": ""}))]).await;
+    let has_passed_rows = |state: &TabState| state.rows == Some(json!([[1, 0]])) || state.refusal_count > 0;
+    tab.wait_for_state(Instant::now() + TIMEOUT, has_passed_rows).await;
+    let process_id = list_processes(&cluster, "engine").into_values().next().unwrap();
+    assert!(read_status_mib(process_id, "VmHWM:") <= BUDGET_MIB, "U38: the rows of --in-memory exceed the budget");
+}
