@@ -54,6 +54,7 @@ Single runs of a release build without LTO, on five cores of a busy machine, wit
 | MEM2: 160 aggregates of 11 MB | No answer in 45 s | 98 results and 62 refusals in 6 s |
 | MEM3: ten restarts of both engines | Half of the tabs stale for good | All tabs current within 4 s each time |
 | MEM4: 40 joins of 80 MB | Aborts in a loop | 12 results and 28 refusals; peak of 753 MiB |
+| P4 of [the check](promise-check.md#the-final-runs), with 64 MiB and another draw of faults | Two tabs stale for 130 s | Passes, with 384 refusals and no `expired` reset |
 | MEM6: 90 large views, one after the other | The pool stays full | All are admitted |
 
 ## Cost
