@@ -1,7 +1,7 @@
 //! The rows of one PostgreSQL table under one table id, and the changes that are on their way there.
 //!
 //! A transaction's writes normally wait in memory, and reach the replica and the log with its commit. If they are too many,
-//! they become [`LargeWrites`]. During a backfill, and from a large truncation on, transactions *spill* instead: they write
+//! they become [`LargeWrites`]. During a backfill, and from its own large truncation on, a transaction *spills* instead: it writes
 //! to the replica at once, through a [`TableStage`]. From the commit of a spilled transaction until the stage is flushed, the
 //! copy is *behind*, and no query may read it.
 //!
@@ -79,7 +79,7 @@ pub(super) struct TableCopy {
     buffers: BTreeMap<u32, TableWrites>,
     /// By the id of the open transaction, which then has no buffer.
     large_writes: BTreeMap<u32, LargeWrites>,
-    /// Those of committed transactions, in the order of their commits. `stage` is then `None`.
+    /// Those of committed transactions, in the order of their commits. Their slices pass through `stage`, if any.
     unapplied: VecDeque<LargeWrites>,
     /// The writes of the newest commit that the replica and the log still lack.
     committed_writes: btree_map::IntoIter<Vec<u8>, Write>,
@@ -463,12 +463,15 @@ impl TableCopy {
         if self.backfill.is_some() {
             return Err("it was truncated during its copy".to_owned());
         }
+        // While the whole table waits, the truncation can replace the rest of a large transaction.
+        let replaces_unapplied = self.is_behind && !std::mem::take(&mut self.unapplied).is_empty();
         if !self.unapplied.is_empty() || self.large_writes.keys().any(|xid| *xid != writer.xid) {
             return Err("it was truncated while a large transaction was applied to it".to_owned());
         }
         let store = replica.get_store();
-        if self.spilled_xids.contains(&writer.xid)
-            || self.large_writes.remove(&writer.xid).is_some()
+        if self.large_writes.remove(&writer.xid).is_some()
+            || replaces_unapplied
+            || self.spilled_xids.contains(&writer.xid)
             || store.get_row_count(self.id) > BUFFERED_ROW_COUNT_MAX.min(bytes_max / ROW_OVERHEAD_BYTES)
         {
             self.buffers.remove(&writer.xid);
@@ -496,7 +499,8 @@ impl TableCopy {
     /// calls `continue_writes` until `has_pending_writes` is false.
     pub fn spill_transaction(&mut self, replica: &WriterReplica, xid: u32) {
         tracing::info!(table = self.get_name(), xid, "a large transaction is staged");
-        if self.stage.is_some() {
+        // A stage that has only committed writes must be able to finish while `xid` is open.
+        if self.backfill.is_some() || !self.spilled_xids.is_empty() {
             self.spilled_xids.insert(xid);
             self.stage_buffer(xid);
         } else if let Some(buffer) = self.buffers.remove(&xid) {
