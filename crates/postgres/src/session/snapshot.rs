@@ -30,14 +30,19 @@ const PADDING_BYTES: usize = 1 << 20;
 const END_BARRIER_SQL: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE application_name = current_setting('application_name') || '-barrier' AND usename = session_user";
 
+const BEGIN_SQL: &str = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ";
+
 const UNIX_TIME_SQL: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint";
+
+/// "initial slot snapshot too large": the open transactions have more subtransactions than the server has connections.
+const SERIALIZATION_FAILURE: &str = "40001";
 
 const MIGRATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 struct Snapshot {
     lsn: u64,
-    /// By which other connections import it.
-    name: String,
+    /// By which other connections import it. `None` if it is newer than `lsn`, so that its rows must not be copied.
+    name: Option<String>,
     mapping: Arc<Mapping>,
 }
 
@@ -87,13 +92,16 @@ impl Session<'_> {
         }
         guard.prepare_statement(&mut self.control).await?;
         unpublished_ids.extend(mapping.list_unpublished_ids());
-        let mut omitted_ids = unpublished_ids.clone();
+        let mut omitted_ids = unpublished_ids;
+        if snapshot_name.is_none() {
+            omitted_ids.extend(mapping.tables.iter().map(|it| it.upstream.id));
+        }
         let staged_mapping = mapping.clone();
         let router = self.handle.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
         *started_at = Some(Instant::now());
         let mut tables = Vec::from_iter(mapping.list_replicable_tables());
-        tables.retain(|it| !unpublished_ids.contains(&it.upstream.id));
+        tables.retain(|it| !omitted_ids.contains(&it.upstream.id));
         tables.sort_by_cached_key(|it| router.get_table_rank(it.table.id));
         let progress = Progress::with_bar(tables.iter().map(|it| it.upstream.estimated_row_count).sum());
         let copy = SnapshotCopy {
@@ -101,7 +109,7 @@ impl Session<'_> {
             config: self.config,
             target: self.target,
             router: router.clone(),
-            snapshot_name,
+            snapshot_name: snapshot_name.unwrap_or_default(),
             is_strict,
             monitor: Mutex::new(CopyMonitor {
                 control: &mut self.control,
@@ -145,8 +153,8 @@ impl Session<'_> {
         let no_expressions = (!is_strict).then(KnownExpressions::new);
         let mut refusal_timer = RefusalTimer::default();
         loop {
-            let lsn = self.create_slot(std::mem::replace(&mut has_slot, true)).await?;
-            let name = self.replication.query_text("SELECT pg_export_snapshot()").await?;
+            let (lsn, is_at_lsn) = self.create_slot(std::mem::replace(&mut has_slot, true)).await?;
+            let name = Some(self.replication.query_text("SELECT pg_export_snapshot()").await?).filter(|_| is_at_lsn);
             // Reading a policy or a view locks the tables that it names, which `check_copied_tables` would count as copied.
             self.replication.execute("SAVEPOINT catalog").await?;
             let mapping = read_mapping(
@@ -170,8 +178,9 @@ impl Session<'_> {
         }
     }
 
-    /// Leaves the replication connection in a transaction that sees the database at the returned LSN.
-    async fn create_slot(&mut self, has_slot: bool) -> Result<u64> {
+    /// Leaves the replication connection in a transaction that sees the database at the returned LSN, or, if the
+    /// second value is false, later.
+    async fn create_slot(&mut self, has_slot: bool) -> Result<(u64, bool)> {
         let name = self.config.slot_name.as_str();
         if has_slot {
             self.control.execute(&format!("SELECT pg_drop_replication_slot('{name}')")).await?;
@@ -180,14 +189,23 @@ impl Session<'_> {
         let padding_sql = format!("SELECT pg_logical_emit_message(true, 'livejoin', repeat(' ', {PADDING_BYTES}))");
         self.control.execute(&padding_sql).await?;
         tracing::info!(slot = name, "creating the replication slot, which waits for open write transactions");
-        self.replication.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let command = format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput (SNAPSHOT 'use')");
-        let lsn = get_lsn(&self.replication.execute(&command).await?, 1)?;
+        self.replication.execute(BEGIN_SQL).await?;
+        let build_command = |mode| format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput (SNAPSHOT '{mode}')");
+        let lsn = match self.replication.execute(&build_command("use")).await {
+            Err(error) if error.get_sql_state() == Some(SERIALIZATION_FAILURE) => {
+                tracing::warn!("the slot gets no snapshot, so the tables are copied beside the stream: {error}");
+                self.replication.execute("ROLLBACK").await?;
+                let lsn = get_lsn(&self.replication.execute(&build_command("nothing")).await?, 1)?;
+                self.replication.execute(BEGIN_SQL).await?;
+                return Ok((lsn, false));
+            }
+            result => get_lsn(&result?, 1)?,
+        };
         // The slot's snapshot has every flushed commit, also one that `pg_xact` lacks or that waits for a synchronous
         // standby. A scan of a table or a catalog would set the hint bits of an abort on the rows of the former.
         let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
         let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
         self.replication.renew_lease_during(wait_for_visibility(&mut self.control, hidden_xids)).await??;
-        Ok(lsn)
+        Ok((lsn, true))
     }
 }
