@@ -52,7 +52,8 @@ impl Problems {
                 has_views(node) || node.state == NodeState::Ready && modes.contains(&node.mode.as_deref())
             };
             if !nodes.iter().any(|node| node.role == role && is_serving(node)) {
-                self.add_problem(Severity::Critical, message);
+                let source_problem = nodes.iter().filter(|node| node.role == role).find_map(describe_active_source);
+                self.add_problem(Severity::Critical, source_problem.as_deref().unwrap_or(message));
             }
         }
     }
@@ -184,4 +185,14 @@ pub(crate) fn list_failed_nodes(
         names.remove(&node.name);
     }
     names.into_iter().cloned().collect()
+}
+
+/// Returns why `node` adds no commits, if it is an active source of PostgreSQL.
+fn describe_active_source(node: &NodeSummary) -> Option<String> {
+    let activity = match node.mode.as_deref().filter(|_| node.state != NodeState::Unreachable)? {
+        "connecting" => "is not streaming from PostgreSQL",
+        "loading" => "has not loaded its snapshot of PostgreSQL",
+        _ => return None,
+    };
+    Some(format!("The active source {} {activity}, so nothing commits", node.name))
 }

@@ -149,6 +149,16 @@ fn report_no_outage_while_a_loading_engine_serves_views() {
 }
 
 #[test]
+fn name_an_active_source_that_cannot_connect() {
+    let report = json!({"is_ready": false, "status": {"state": "connecting", "error": "refused"}, "metrics": ""});
+    let mut driver = Driver::new();
+    driver.add_round([("primary-0", report.clone())]);
+    let problems = driver.add_round([("primary-0", report)]).unwrap().problems;
+    let messages = Vec::from_iter(problems.iter().map(|it| it.message.as_str()).filter(|it| it.contains("active")));
+    assert_eq!(messages, ["The active source primary-0 is not streaming from PostgreSQL, so nothing commits"]);
+}
+
+#[test]
 fn name_each_refused_query_once() {
     let reports =
         || ["primary-0", "primary-1"].map(|name| (name, create_report(json!({"refused_queries": ["board"]}), "")));

@@ -32,7 +32,16 @@ pub(crate) enum SourceError {
     Deactivated,
 }
 
+/// The SQLSTATE of a server that has no free connection.
+pub(crate) const TOO_MANY_CONNECTIONS: &str = "53300";
+
 impl SourceError {
+    /// Returns whether a server has refused a connection attempt with `sql_state`. The attempt's message has the errors
+    /// of all hosts.
+    pub fn is_login_refused_with(&self, sql_state: &str) -> bool {
+        matches!(self, Self::Setup(message) if message.contains(&format!("SQLSTATE {sql_state}")))
+    }
+
     pub fn get_sql_state(&self) -> Option<&str> {
         if let Self::Server(error) = self { Some(&error.sql_state) } else { None }
     }

@@ -158,7 +158,8 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
     let routes = Router::new().route("/v1/status", get(serve_status)).route("/v1/admin/deploy", post(serve_deploy));
     runtime.add_routes(routes.with_state(Arc::new(service)));
 
-    let sessions = session_runtime.spawn(run_sessions(runtime.get_remote_handle(), session_config));
+    let sessions =
+        session_runtime.spawn(run_sessions(runtime.get_remote_handle(), runtime.get_monitor(), session_config));
     let checks = session_runtime.spawn(standby_check.repeat_checks(runtime.get_remote_handle()));
     let handle = runtime.get_local_handle();
     let poll_after_jobs = async {

@@ -88,6 +88,13 @@ impl Monitor {
         self.wait_for_next_snapshot().await
     }
 
+    /// Returns whether a writer reports that it could take over.
+    pub async fn has_ready_standby(&self) -> bool {
+        let Ok(snapshot) = self.get_snapshot().await else { return false };
+        let mut standbys = snapshot.nodes.iter().filter(|node| node.mode.as_deref() == Some("standby"));
+        standbys.any(|node| node.role == "primary" && node.state == NodeState::Ready)
+    }
+
     /// Returns true only if every engine is ready, and none has a view of a query in `query_names`.
     pub async fn are_queries_unused(&self, query_names: &[String]) -> bool {
         let Ok(snapshot) = self.collect_snapshot().await else { return false };

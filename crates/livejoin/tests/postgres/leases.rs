@@ -84,12 +84,12 @@ fn list_source_cases(faults: [Fault; 2]) -> Vec<Case> {
 }
 
 #[derive(Default)]
-struct ProxyState {
+pub struct ProxyState {
     /// The parts of statements that have yet to be sent, in reverse order.
     expected_statements: Mutex<Vec<&'static str>>,
     process_to_pause: Mutex<Option<Value>>,
     has_fault: AtomicBool,
-    drops_traffic: AtomicBool,
+    pub drops_traffic: AtomicBool,
 }
 
 impl ProxyState {
@@ -126,7 +126,7 @@ impl ProxyState {
     }
 }
 
-fn start_proxy(server_address: SocketAddr, state: Arc<ProxyState>) -> SocketAddr {
+pub fn start_proxy(server_address: SocketAddr, state: Arc<ProxyState>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use postgres_protocol::message::backend::Message;
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::{Connection, PostgresUrl};
 use crate::error::Result;
@@ -18,6 +19,19 @@ impl Connection {
     /// Returns the next message of a statement's result. Fails if no byte arrives before and after a further connection has
     /// found the backend missing, or waiting for this one.
     pub(super) async fn receive_response(&mut self) -> Result<Message> {
+        let message = self.wait_for_message().await?;
+        if let Message::ReadyForQuery(_) = message {
+            self.responded_at.send_replace(Instant::now());
+        }
+        Ok(message)
+    }
+
+    /// Returns the time of the newest response, for a task that does not own the connection.
+    pub fn subscribe_to_responses(&self) -> watch::Receiver<Instant> {
+        self.responded_at.subscribe()
+    }
+
+    async fn wait_for_message(&mut self) -> Result<Message> {
         if let Some(result) = self.wire.receive_message().now_or_never() {
             return result;
         }

@@ -20,6 +20,8 @@ use pg_walstream::{format_lsn, parse_lsn, system_time_to_postgres_timestamp};
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use self::confirmation::Confirmation;
 use self::encoding::Converter;
@@ -28,20 +30,21 @@ use self::lease::{Lease, STREAM_SETTINGS_SQL, build_lease_sql};
 use self::parameters::Parameters;
 pub(crate) use self::wire::ServerError;
 use self::wire::Wire;
-use crate::error::{Reload, Result, SourceError};
+use crate::error::{Reload, Result, SourceError, TOO_MANY_CONNECTIONS};
 
 /// Otherwise a statement could resolve to a function or operator of another role, and run it with livejoin's privileges.
 const SAFE_SEARCH_PATH: &str = "search_path = pg_catalog, pg_temp";
 
 /// `transaction_timeout` exists from PostgreSQL 17 on. A setting that is set to its own value keeps it when the server
-/// reloads its configuration.
+/// reloads its configuration. If PostgreSQL streamed every transaction, no marker could become the anchor.
 const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
     SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
     SET statement_timeout = 0; SET lock_timeout = 0;
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
     SET quote_all_identifiers = off;
     SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
-    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout');
+    SELECT set_config(name, 'buffered', false) FROM pg_settings WHERE name = 'debug_logical_replication_streaming'";
 
 /// Selects the `application_name` of the startup message that the backend has received. It changes nothing beyond its
 /// transaction.
@@ -49,9 +52,6 @@ const STARTUP_NAME_SQL: &str = "SET LOCAL statement_timeout = 0;
     SELECT reset_val FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'application_name'";
 
 const PROBE_NAME: &str = "livejoin-probe";
-
-/// As the message of a failed connection attempt names it.
-pub(crate) const TOO_MANY_CONNECTIONS: &str = "SQLSTATE 53300";
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -93,6 +93,8 @@ pub(crate) struct Connection {
     backend_pid: Option<u32>,
     confirmation: Confirmation,
     lease: Lease,
+    /// When a statement or a renewal last had its response.
+    responded_at: watch::Sender<Instant>,
     converter: Option<Arc<Converter>>,
     /// See [`Converter::convert_message`].
     is_in_segment: bool,
@@ -132,7 +134,7 @@ impl Connection {
     /// application has reached `max_connections`.
     pub async fn open_for_probe(url: &PostgresUrl) -> Result<Self> {
         match Self::open_for_queries(url, PROBE_NAME).await {
-            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) => {
+            Err(error) if error.is_login_refused_with(TOO_MANY_CONNECTIONS) => {
                 Self::open_for_replication(url, PROBE_NAME).await.map_err(|_| error)
             }
             result => result,
@@ -164,6 +166,7 @@ impl Connection {
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
             lease: Lease::new(),
+            responded_at: watch::Sender::new(Instant::now()),
             converter: None,
             is_in_segment: false,
         };

@@ -17,7 +17,7 @@ use super::progress::Progress;
 use super::table_reader::{PageRange, TableReader, check_copied_tables, open_copy_connection};
 use super::target::Target;
 use crate::connection::{Connection, format_id_array, get_lsn, get_text, quote_literal};
-use crate::error::{Result, SourceError};
+use crate::error::{Result, SourceError, TOO_MANY_CONNECTIONS};
 use crate::mapping::TableMapping;
 use crate::setup::publish_table;
 use crate::source::{BackfillStart, CopyState};
@@ -53,8 +53,8 @@ struct Attempt {
 }
 
 impl Backfills<'_> {
-    pub async fn copy_missing_tables(&self, connection_shortage_count: u32) -> Result<Infallible> {
-        let copy_count_max = CONCURRENT_COPY_COUNT_MAX.unbounded_shr(connection_shortage_count).max(1);
+    pub async fn copy_missing_tables(&self) -> Result<Infallible> {
+        let mut copy_count_max = CONCURRENT_COPY_COUNT_MAX;
         let mut attempts: BTreeMap<String, Attempt> = BTreeMap::new();
         let mut copies = FuturesUnordered::new();
         let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -62,15 +62,21 @@ impl Backfills<'_> {
         loop {
             tokio::select! {
                 Some((mapping, result)) = copies.next() => {
-                    let mapping: Arc<TableMapping> = mapping;
+                    let (mapping, result): (Arc<TableMapping>, Result<()>) = (mapping, result);
                     let attempt = attempts.get_mut(&mapping.table.name).expect("a running attempt is kept");
                     attempt.retry_delay = match &result {
                         Ok(()) => RETRY_DELAY_MIN,
                         Err(_) => (2 * attempt.retry_delay).min(RETRY_DELAY_MAX),
                     };
                     attempt.retry_at = Some(Instant::now() + attempt.retry_delay);
-                    if let Err(error) = result {
-                        self.report_failure(mapping, error).await?;
+                    match result {
+                        // The other copies may have taken the connections, and the application needs some too.
+                        Err(error) if error.is_login_refused_with(TOO_MANY_CONNECTIONS) && !copies.is_empty() => {
+                            copy_count_max = copy_count_max.min(copies.len().div_ceil(2));
+                            tracing::info!(copy_count_max, "copying fewer tables at once: {error}");
+                        }
+                        Err(error) => self.report_failure(mapping, error).await?,
+                        Ok(()) => {}
                     }
                 }
                 _ = poll_timer.tick() => {

@@ -12,22 +12,34 @@ const TIME_DIVISOR: u32 = 14;
 /// After a quiet period, checks follow each other without a delay until they have used the budget of this much time.
 const BURST_DURATION: Duration = Duration::from_millis(200);
 
-/// A check that has waited for a core or a disk delays the next one by at most this.
-const DELAY_MAX: Duration = Duration::from_millis(100);
+/// A check that has waited for a core or a disk delays the next one by at most this. So does any check while a copy or a
+/// large transaction advances by one step per batch.
+pub(super) const SHORT_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// Only the cost that this many consecutive checks have had, as that of a large catalog, justifies a longer delay.
+const RECENT_CHECK_COUNT: usize = 4;
+
+/// Half of the time within which a commit has to be delivered.
+const DELAY_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct CheckBudget {
     next_check_at: Instant,
+    recent_durations: [Duration; RECENT_CHECK_COUNT],
 }
 
 impl CheckBudget {
     pub fn new(now: Instant) -> Self {
-        Self { next_check_at: now }
+        Self { next_check_at: now, recent_durations: Default::default() }
     }
 
     /// `server_duration` excludes the network's round trip.
     pub fn record_check(&mut self, server_duration: Duration, now: Instant) {
+        self.recent_durations.rotate_right(1);
+        self.recent_durations[0] = server_duration;
+        let duration_min = self.recent_durations.into_iter().fold(server_duration, Duration::min);
+        let delay_max = (TIME_DIVISOR * duration_min).clamp(SHORT_DELAY_MAX, DELAY_MAX);
         let start = now.checked_sub(BURST_DURATION).map_or(self.next_check_at, |it| it.max(self.next_check_at));
-        self.next_check_at = (start + TIME_DIVISOR * server_duration).min(now + DELAY_MAX);
+        self.next_check_at = (start + TIME_DIVISOR * server_duration).min(now + delay_max);
     }
 
     pub fn get_next_check_time(&self) -> Instant {
@@ -55,6 +67,17 @@ mod tests {
     fn delay_only_the_checks_that_exceed_the_budget() {
         assert_eq!(count_checks(1000, 20_000), 500);
         assert_eq!(count_checks(1000, 3000), 715);
-        assert_eq!(count_checks(50_000, 3000), 100);
+        assert_eq!(count_checks(50_000, 3000), 17);
+        assert_eq!(count_checks(500_000, 3000), 13);
+    }
+
+    #[test]
+    fn delay_briefly_after_a_single_slow_check() {
+        let now = Instant::now();
+        let mut budget = CheckBudget::new(now);
+        for duration_ms in [1, 1, 1, 1, 500] {
+            budget.record_check(Duration::from_millis(duration_ms), now);
+        }
+        assert_eq!(budget.get_next_check_time(), now + SHORT_DELAY_MAX);
     }
 }

@@ -1,8 +1,9 @@
 //! Calls from the session's thread into one activation of the state machine.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use livejoin_runtime::RemoteHandle;
+use livejoin_runtime::{Monitor, RemoteHandle};
 
 use crate::error::{Result, SourceError};
 use crate::source::{Ingest, Source};
@@ -12,6 +13,7 @@ const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) struct SourceHandle {
     pub remote: RemoteHandle<Source>,
     pub generation: u64,
+    pub monitor: Arc<Monitor>,
 }
 
 impl SourceHandle {

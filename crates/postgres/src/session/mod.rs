@@ -25,9 +25,10 @@ mod wal_proof;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_runtime::RemoteHandle;
+use livejoin_runtime::{Monitor, RemoteHandle};
 use tokio::sync::{Mutex, watch};
 
 use self::backfill::Backfills;
@@ -36,9 +37,8 @@ use self::handle::SourceHandle;
 pub(crate) use self::revert_guard::TableStates;
 use self::slot_lock::{lock_slot_shared, terminate_predecessors};
 use self::stream::StreamStart;
-use self::target::Target;
-use self::target::run_probe;
-use crate::connection::{Connection, PostgresUrl, TOO_MANY_CONNECTIONS};
+use self::target::{Target, run_probe, watch_isolation};
+use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables, read_slot};
@@ -61,10 +61,10 @@ pub(crate) struct SessionConfig {
 }
 
 /// Runs sessions whenever the source is active. Returns when the node has stopped.
-pub(crate) async fn run_sessions(remote: RemoteHandle<Source>, config: SessionConfig) {
+pub(crate) async fn run_sessions(remote: RemoteHandle<Source>, monitor: Arc<Monitor>, config: SessionConfig) {
     while let Ok(generation) = remote.call(|source, _| source.get_generation()).await {
         if let Some(generation) = generation {
-            let handle = SourceHandle { remote: remote.clone(), generation };
+            let handle = SourceHandle { remote: remote.clone(), generation, monitor: monitor.clone() };
             tokio::select! {
                 _ = repeat_sessions(&handle, &config) => {}
                 () = handle.wait_for_deactivation(ACTIVATION_POLL_INTERVAL) => {}
@@ -91,8 +91,6 @@ struct Retry {
     snapshot_started_at: Option<Instant>,
     /// Whether the last snapshot failed with an error that the same queries would cause again.
     is_snapshot_refused: bool,
-    /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
-    connection_shortage_count: u32,
 }
 
 async fn repeat_sessions(handle: &SourceHandle, config: &SessionConfig) -> Result<Infallible> {
@@ -107,7 +105,6 @@ async fn repeat_sessions(handle: &SourceHandle, config: &SessionConfig) -> Resul
             _ if message == previous_message && !was_streaming => tracing::debug!("{message}"),
             _ => tracing::warn!("reconnecting to PostgreSQL: {message}"),
         }
-        retry.connection_shortage_count += u32::from(was_streaming && message.contains(TOO_MANY_CONNECTIONS));
         let is_refusal = match &error {
             SourceError::Server(error) => error.is_recoverable(),
             error => matches!(error, SourceError::Setup(_)),
@@ -285,12 +282,14 @@ async fn replicate_tables(
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
     handle.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
+    let responded_at = session.control.subscribe_to_responses();
     let backfills = Backfills { handle, config, target, stream_lock: &stream_lock };
     tokio::select! {
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
-        result = backfills.copy_missing_tables(retry.connection_shortage_count) => result,
+        result = backfills.copy_missing_tables() => result,
         result = publication::watch_publication(config, needed_relation_ids) => result,
-        result = target.watch_url(&config.url, &stream_lock) => result,
+        result = target.watch_url(handle, &config.url, &stream_lock) => result,
+        result = watch_isolation(handle, &config.url, responded_at) => result,
         result = watch_newest_zone_rules(&config.url, settings) => result,
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Session;
 use super::catalog_watcher::CatalogWatcher;
+use super::check_budget::SHORT_DELAY_MAX;
 use super::handle::SourceHandle;
 use super::pacing::ReadPacer;
 use super::subtransactions::SubtransactionTracker;
@@ -279,8 +280,11 @@ impl Session<'_> {
         let mut subtransactions = SubtransactionTracker::default();
         let mut batch_at = Instant::now();
         let mut feedback_at = batch_at + FEEDBACK_INTERVAL;
+        // Set while background work waits for the next batch.
+        let mut step_deadline = None;
         loop {
-            let batch_interval = config.commit_interval.max(watcher.get_next_check_time().duration_since(batch_at));
+            let check_at = step_deadline.into_iter().fold(watcher.get_next_check_time(), Instant::min);
+            let batch_interval = config.commit_interval.max(check_at.duration_since(batch_at));
             stream.fill_batch(batch_at, batch_interval, feedback_at).await?;
             let now = Instant::now();
             if !stream.batch.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
@@ -302,6 +306,7 @@ impl Session<'_> {
                 };
                 let (needs_commit, converters) = stream.run_with_heartbeats(apply_batch).await?;
                 stream.reader.converters = converters;
+                step_deadline = needs_commit.then(|| Instant::now() + SHORT_DELAY_MAX);
                 // A stream that is behind has commits of its own.
                 if needs_commit && !is_behind {
                     control.execute(MARKER_SQL).await?;

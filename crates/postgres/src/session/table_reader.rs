@@ -255,4 +255,32 @@ mod tests {
         };
         assert_eq!(livejoin_runtime::block_on_local(read_rows).unwrap(), 432);
     }
+
+    #[test]
+    fn notice_a_blocked_session_during_a_fetch_while_no_connection_is_free() {
+        let server = TestPostgres::start();
+        let sql = "CREATE TABLE items (id integer PRIMARY KEY, body text);
+            INSERT INTO items SELECT id, repeat('x', 1 << 20) FROM generate_series(1, 16) id;
+            CREATE ROLE source LOGIN REPLICATION CONNECTION LIMIT 1; GRANT SELECT ON items TO source";
+        server.connect().batch_execute(sql).unwrap();
+        let queries_sql = "-- name: result\nSELECT id, body FROM items;".to_owned();
+        let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+        let url: PostgresUrl = server.get_url().replace("postgres@", "source@").parse().unwrap();
+        let mut client = server.connect();
+        let block_migration = async {
+            let mut connection = Connection::open_for_queries(&url, "test").await?;
+            let catalog = Catalog::read(&mut connection, &"test".parse().unwrap(), &source).await?;
+            let mapping = Mapping::build(catalog, &source, &Schema::default())?;
+            connection.execute("BEGIN").await?;
+            let mut reader = TableReader::new(&mapping.tables[0]);
+            reader.open_cursor(&mut connection, PageRange::default()).await?;
+            reader.fetch_rows(&mut connection).await?;
+            assert!(reader.is_fetching && !reader.is_blocking_others(&mut connection, &url).await?);
+            std::thread::spawn(move || client.batch_execute("TRUNCATE items"));
+            let wait = reader.wait_for_capacity(&mut connection, &url, || async { Ok(None::<()>) });
+            Ok(timeout(Duration::from_secs(60), wait).await?.unwrap_err())
+        };
+        let error = livejoin_runtime::block_on_local(block_migration).unwrap();
+        assert!(matches!(error, SourceError::LockRequested), "{error}");
+    }
 }

@@ -10,11 +10,12 @@ use std::time::Duration;
 use livejoin_data::Setting;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use super::handle::SourceHandle;
 use crate::connection::{Connection, PostgresUrl};
-use crate::error::{Result, SourceError};
+use crate::error::{Result, SourceError, TOO_MANY_CONNECTIONS};
 use crate::settings::build_defaults_sql;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -22,6 +23,15 @@ const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The stream pauses while a probe takes longer.
 const PROBE_DURATION_MAX: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A server that runs has no free connection, refuses the role or its password, or admits nobody to the database.
+const LOGIN_REFUSAL_STATES: [&str; 5] = [TOO_MANY_CONNECTIONS, "28000", "28P01", "42501", "55000"];
+
+/// A standby is still ready after this many refused probes only if a later check of its own has succeeded.
+const HANDOVER_REFUSAL_COUNT: u32 = 3;
+
+/// While the source streams, its control connection has a response at least once per second, or runs a slow statement.
+const CONTROL_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 const TARGET_SQL: &str = "SELECT json_build_object(
     'server_start_us', (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
@@ -68,37 +78,93 @@ impl Target {
 
     /// Fails once a new connection reaches a server that differs from `self`, or repeatedly reaches none.
     ///
-    /// After a failed or overdue probe, the open connections may lead to a former primary. So `stream_lock` is held until
-    /// one succeeds.
-    pub async fn watch_url(&self, url: &PostgresUrl, stream_lock: &Mutex<()>) -> Result<Infallible> {
-        let sql = build_target_sql();
+    /// A refused login is no sign of a failover, and a new session would be refused too. So the stream continues, but
+    /// without the claim that it is current, unless a standby can do better.
+    pub async fn watch_url(
+        &self,
+        handle: &SourceHandle,
+        url: &PostgresUrl,
+        stream_lock: &Mutex<()>,
+    ) -> Result<Infallible> {
+        let mut refusal_count = 0;
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let mut stream_guard = None;
-            let pause_stream = async {
-                tokio::time::sleep(PROBE_DURATION_MAX).await;
-                tracing::warn!("pausing the stream, since a new connection to PostgreSQL has no response");
-                stream_guard = Some(stream_lock.lock().await);
-                std::future::pending().await
+            let refusal = match probe_target(url, stream_lock).await {
+                Ok(target) => self.check_equal(&target).map(|()| None)?,
+                Err(error) if is_login_refused(&error) => Some(error),
+                Err(error) => return Err(error),
             };
-            let mut result = tokio::select! {
-                result = run_probe(url, &sql) => result,
-                result = pause_stream => result,
-            };
-            if let Err(error) = &result {
-                tracing::warn!("pausing the stream, since a new connection to PostgreSQL failed: {error}");
-                if stream_guard.is_none() {
-                    stream_guard = Some(stream_lock.lock().await);
-                }
-                let deadline = Instant::now() + PROBE_INTERVAL;
-                while result.is_err() && Instant::now() < deadline {
-                    tokio::time::sleep(PROBE_RETRY_DELAY).await;
-                    result = run_probe(url, &sql).await;
-                }
+            refusal_count = refusal.as_ref().map_or(0, |_| refusal_count + 1);
+            let message = refusal.as_ref().map(|error| {
+                format!("the stream continues, but results count as stale, since a new connection is refused: {error}")
+            });
+            message.iter().filter(|_| refusal_count == 1).for_each(|message| tracing::warn!("{message}"));
+            handle.call(move |ingest| ingest.set_login_refusal(message)).await?;
+            if let Some(error) = refusal.filter(|_| refusal_count >= HANDOVER_REFUSAL_COUNT)
+                && handle.monitor.has_ready_standby().await
+            {
+                return Err(error);
             }
-            self.check_equal(&result?)?;
-            drop(stream_guard);
         }
+    }
+}
+
+fn is_login_refused(error: &SourceError) -> bool {
+    LOGIN_REFUSAL_STATES.iter().any(|state| error.is_login_refused_with(state))
+}
+
+/// Reads the target of a new connection, and tries again for `PROBE_INTERVAL` if no server answers.
+///
+/// Without an answer, the open connections may lead to a former primary. So `stream_lock` is held meanwhile.
+async fn probe_target(url: &PostgresUrl, stream_lock: &Mutex<()>) -> Result<Target> {
+    let sql = build_target_sql();
+    let mut stream_guard = None;
+    let pause_stream = async {
+        tokio::time::sleep(PROBE_DURATION_MAX).await;
+        tracing::warn!("pausing the stream, since a new connection to PostgreSQL has no response");
+        stream_guard = Some(stream_lock.lock().await);
+        std::future::pending().await
+    };
+    let mut result = tokio::select! {
+        result = run_probe(url, &sql) => result,
+        result = pause_stream => result,
+    };
+    if let Some(error) = result.as_ref().err().filter(|error| !is_login_refused(error)) {
+        tracing::warn!("pausing the stream, since a new connection to PostgreSQL failed: {error}");
+        if stream_guard.is_none() {
+            stream_guard = Some(stream_lock.lock().await);
+        }
+        let deadline = Instant::now() + PROBE_INTERVAL;
+        while result.as_ref().is_err_and(|error| !is_login_refused(error)) && Instant::now() < deadline {
+            tokio::time::sleep(PROBE_RETRY_DELAY).await;
+            result = run_probe(url, &sql).await;
+        }
+    }
+    drop(stream_guard);
+    result
+}
+
+/// Fails once neither the control connection, which has `responded_at`, nor a new one gets a response, and a standby is
+/// ready. Without one, the session is worth keeping until its sockets time out.
+pub(super) async fn watch_isolation(
+    handle: &SourceHandle,
+    url: &PostgresUrl,
+    mut responded_at: watch::Receiver<Instant>,
+) -> Result<Infallible> {
+    let mut checked_at = Instant::now();
+    loop {
+        let deadline = checked_at.max(*responded_at.borrow_and_update()) + CONTROL_SILENCE_MAX;
+        sleep_until(deadline).await;
+        if responded_at.has_changed().unwrap_or(false) {
+            continue;
+        }
+        let is_isolated = timeout(PROBE_DURATION_MAX, Connection::open_for_probe(url)).await.is_err()
+            && handle.monitor.has_ready_standby().await
+            && responded_at.has_changed().is_ok_and(|has_response| !has_response);
+        if is_isolated {
+            return Err(std::io::Error::other("neither an open nor a new connection has a response").into());
+        }
+        checked_at = Instant::now();
     }
 }
 

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 
 use tokio::time::timeout;
 
-use super::TOO_MANY_CONNECTIONS;
 use super::target::Target;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
-use crate::error::{Result, SourceError};
+use crate::error::{Result, SourceError, TOO_MANY_CONNECTIONS};
 use crate::source::{PastAnchor, WalProof};
 
 const SENDER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,7 +84,7 @@ pub(super) async fn wait_for_wal_sender(
                 Ok(()) => return Ok(connection),
                 Err(error) => error,
             },
-            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) => error,
+            Err(error) if error.is_login_refused_with(TOO_MANY_CONNECTIONS) => error,
             Err(error) => return Err(error),
         };
         if Instant::now() >= deadline {

@@ -41,6 +41,9 @@ const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
 const BACKGROUND_BUFFER_BYTES_MAX: usize = 4 << 20;
 const RECORD_STAGED_BYTES_TARGET: usize = 1 << 20;
 
+/// A full batch then carries more staged rows than its own messages can add.
+const LAGGING_STAGE_FACTOR: usize = 4;
+
 /// A batch is split between two commits once it has added this much to the log. A message of a few bytes can update a row
 /// of any size, whose TOAST values it omits.
 const BATCH_OUTPUT_BYTES_MAX: usize = 8 << 20;
@@ -85,6 +88,8 @@ pub(super) struct Active {
     pub tick_timer: TickTimer,
     /// The rows that the session fetches for one step of a copy.
     pub fetch_size: StepSize,
+    /// When a copy may fetch rows again although the stream lags.
+    pub next_lagging_fetch_at: Instant,
     /// The bytes of staged or routed rows that one record gets.
     staging_size: StepSize,
     /// The events whose rows are read at once.
@@ -103,6 +108,8 @@ pub(super) struct Stream {
     /// The start of the newest durable anchor of this session.
     confirmed_lsn: Option<u64>,
     pub observations: Observations,
+    /// Set while new connections are refused, so that the server may be a former primary.
+    login_refusal: Option<String>,
     /// Whether the next commit carries a slice of the large transactions, as the first of each batch does.
     is_slice_due: bool,
     /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
@@ -195,6 +202,7 @@ impl Active {
             is_marker_requested: false,
             tick_timer: TickTimer::default(),
             fetch_size: StepSize::new(FETCH_ROW_COUNT_MAX),
+            next_lagging_fetch_at: now,
             staging_size: StepSize::new(RECORD_STAGED_BYTES_TARGET),
             prefetch_size: StepSize::new(PREFETCH_EVENT_COUNT_MAX),
         }
@@ -248,10 +256,15 @@ impl Active {
 
     pub fn get_upstream_progress(&self) -> UpstreamProgress {
         match (&self.stream, &self.origin.snapshot) {
+            (Some(Stream { login_refusal: Some(_), .. }), _) => UpstreamProgress::Disconnected,
             (Some(stream), _) => stream.observations.get_progress(),
             (None, None) => UpstreamProgress::Loading,
             (None, Some(_)) => UpstreamProgress::Disconnected,
         }
+    }
+
+    pub fn find_error(&self) -> Option<&String> {
+        self.stream.as_ref().and_then(|stream| stream.login_refusal.as_ref()).or(self.last_error.as_ref())
     }
 
     pub fn get_state_name(&self) -> &'static str {
@@ -373,6 +386,7 @@ impl Ingest<'_> {
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
             observations: Observations::new(self.environment.get_time()),
+            login_refusal: None,
             is_slice_due: false,
             suspended_batch: None,
         });
@@ -435,6 +449,10 @@ impl Ingest<'_> {
 
     fn has_background_capacity(&self) -> bool {
         self.writer.get_buffered_bytes() < BACKGROUND_BUFFER_BYTES_MAX
+    }
+
+    pub fn set_login_refusal(&mut self, message: Option<String>) {
+        self.active.get_stream_mut().login_refusal = message;
     }
 
     pub fn add_observation(&mut self, observation: Observation) {
@@ -592,8 +610,12 @@ impl Ingest<'_> {
         self.active.past_anchors.finish_batch();
         let version = self.writer.get_version();
         if version > old_version {
+            // A stream that stays behind keeps the log's buffer full, and may itself write to a staged table.
+            let is_lagging = self.is_stream_lagging();
+            if has_background_capacity || is_lagging {
+                self.add_staged_rows(if is_lagging { LAGGING_STAGE_FACTOR } else { 1 });
+            }
             if has_background_capacity {
-                self.add_staged_rows();
                 self.write_tombstones();
             }
             self.active.update_revisions();
@@ -606,14 +628,14 @@ impl Ingest<'_> {
         self.update_observations();
     }
 
-    fn add_staged_rows(&mut self) {
+    fn add_staged_rows(&mut self, stage_factor: usize) {
         let (started_at, bytes_target) = (self.environment.get_time(), self.active.staging_size.get_size());
         let has_work = self.has_routing_work() || self.active.get_stream_mut().tables.needs_commit();
         self.continue_routings(bytes_target);
         if let Some(partition_count) = self.active.get_stream_mut().tables.get_target_partition_count() {
             self.active.mutation_ids.copy_rows(self.replica, self.writer, partition_count, 1);
         }
-        self.active.get_stream_mut().tables.flush_stages(self.replica, self.writer, bytes_target);
+        self.active.get_stream_mut().tables.flush_stages(self.replica, self.writer, stage_factor * bytes_target);
         if has_work {
             self.active.staging_size.record_step(self.environment.get_time() - started_at);
         }

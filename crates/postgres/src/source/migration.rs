@@ -1,6 +1,7 @@
 //! The calls by which a session reports catalog changes, copies single tables and deploys applications.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use livejoin_data::TableId;
 use livejoin_progress::Version;
@@ -18,9 +19,10 @@ use crate::tables::{CatalogEvidence, CopiedRow, CopySnapshot, Mappings, Observat
 /// The session pauses a copy while the log lacks this many of its rows.
 const PENDING_ROW_COUNT_MAX: usize = 50_000;
 
-/// It also pauses while the stream is this far behind. So a copy takes only the time that the stream leaves, and causes no
-/// retention of WAL beyond this.
+/// While the stream is this far behind, all copies together fetch rows only once per `LAGGING_FETCH_INTERVAL`. So they
+/// add little to the retained WAL, and still end.
 const STREAM_LAG_BYTES_MAX: u64 = 64 << 20;
+const LAGGING_FETCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// `Sources`, compiled against one state of the catalog.
 pub(crate) struct CompiledSources {
@@ -168,16 +170,23 @@ impl Ingest<'_> {
         BackfillStart::Started(id, mapping)
     }
 
-    fn get_lag_bytes(&mut self) -> u64 {
+    pub(super) fn is_stream_lagging(&mut self) -> bool {
         let applied_lsn = self.writer.get_version().position - self.active.get_snapshot_mut().lsn_offset;
-        self.active.get_stream_mut().observations.get_lag_bytes(applied_lsn)
+        self.active.get_stream_mut().observations.get_lag_bytes(applied_lsn) >= STREAM_LAG_BYTES_MAX
+    }
+
+    fn try_start_fetch(&mut self) -> bool {
+        let now = self.environment.get_time();
+        let is_due = now >= self.active.next_lagging_fetch_at;
+        if is_due {
+            self.active.next_lagging_fetch_at = now + LAGGING_FETCH_INTERVAL;
+        }
+        is_due || !self.is_stream_lagging()
     }
 
     pub fn get_copy_state(&mut self, id: TableId) -> CopyState {
         match self.active.get_stream_mut().tables.get_pending_count(id) {
-            Some(..PENDING_ROW_COUNT_MAX)
-                if self.has_disk_capacity() && self.get_lag_bytes() < STREAM_LAG_BYTES_MAX =>
-            {
+            Some(..PENDING_ROW_COUNT_MAX) if self.has_disk_capacity() && self.try_start_fetch() => {
                 CopyState::AcceptsRows(self.get_fetch_row_count())
             }
             Some(_) => CopyState::Full,

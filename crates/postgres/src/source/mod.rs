@@ -340,7 +340,7 @@ impl Node for Source {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.node.get_status(self.active.as_ref().map_or("", Active::get_state_name));
         status["error"] = match &self.active {
-            Some(active) => json!(active.last_error),
+            Some(active) => json!(active.find_error()),
             None => json!(self.get_standby_error().map(|cause| format!("this standby could not take over: {cause}"))),
         };
         if let Some(error) = self.find_disk_error() {
