@@ -22,6 +22,19 @@ The release build of `540a432`, with `--scale 0.01`. None of 24M results was wro
 | Log servers, resident | 598 | 765 | 886 | 968 | 950 | 967 |
 | Primaries, resident | 858 | 1,047 | 1,093 | 1,145 | 1,161 | 1,197 |
 
+A debug build with the memory fixes of engines and gateways, but not that of the old bases, with `--scale 0.004`. None of 8M results was wrong.
+
+| | 5 min | 10 | 15 | 20 | 25 | 30 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| The two engines that never restart, disk | 182 | 218 | 280 | 313 | 326 | 332 |
+| The third, disk | 110 | 146 | 188 | 224 | 259 | 292 |
+| Engines, allocated; resident | 297; 743 | 354; 812 | 350; 815 | 359; 830 | 381; 853 | 386; 862 |
+| Gateways, allocated; resident | 14; 162 | 16; 170 | 16; 172 | 17; 165 | 17; 164 | 17; 167 |
+| Gateways, number of views | 4,509 | 4,620 | 4,964 | 5,132 | 5,290 | 5,388 |
+| Log servers, disk | 466 | 544 | 652 | 647 | 658 | 660 |
+| Log servers, allocated; resident | 187; 501 | 203; 622 | 206; 706 | 212; 757 | 209; 842 | 202; 854 |
+| Primaries, allocated; resident | 297; 540 | 399; 629 | 502; 797 | 525; 849 | 528; 851 | 530; 865 |
+
 ## What grows
 
 | Growth | Cause | Bound |
@@ -30,6 +43,7 @@ The release build of `540a432`, with `--scale 0.01`. None of 24M results was wro
 | The other engines' disks: 407 at first, 767 after 12 minutes, 893 after 30 | One engine's 515 MB by the age of its files, at 23 minutes: 174 from the load, 51 from the minutes of the first failover, when most indexes were built, 34 of older upper layers, and 256 from the last 6 minutes. Those are current layers and the ones that they replaced, which stay for 330 s | By design: upper layers hold a quarter of the rows, uncompressed. The rate of rewrites rises until the bottom layers are rewritten too, which had only begun |
 | Primaries | The undo log fills its 128 MiB, and an updated row is stored uncompressed. Freed memory is never returned | `--undo-bytes`, and the size of the rows |
 | Log servers | One retention period of changes, and then dead blocks until a compaction | [The reference](../docs/reference/log.md#retention-and-compaction) |
+| Log servers' resident memory, with constant allocations | Probably the allocator, which purges only whole huge pages there | About 320 per server from minute 20 of the first run. The second had reached 285, and does not show a plateau |
 | Engines' memory | The history and the cache of rows fill. Then it follows the views | Their options, and the pool |
 | Views | A tab that resumes on another gateway never returns to its partition's home. Views were constant until the first reconnect, and each one added about 4% | The level of `--no-affinity`. **Open** |
 
