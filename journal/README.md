@@ -58,6 +58,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Snapshots, schema changes and large transactions](postgres-reloads.md)
 - [Changing one table at a time](postgres-migrations.md)
 - [A query publishes only proven intervals](proven-intervals.md)
+- [Leases on what a source holds in PostgreSQL](postgres-leases.md)
 
 ## Gateways and clients
 
@@ -101,6 +102,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 ## Speed
 
 - [Where the time goes at full size](full-size.md)
+- [Does use level off under a steady load?](growth.md)
 - [The load generator and its checker](benchmark.md)
 - [The baseline](baseline.md)
 - [The benchmark's variants, and the released build under them](skew-baseline.md)

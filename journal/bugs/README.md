@@ -585,6 +585,22 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U48 | **open** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
 | U49 | **open** | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
 | A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |
+| PG1 | **partly fixed** | [a paused or lost source kept its locks](PG1-locks-of-a-paused-source.md) |
+| PG2 | fixed | [a full log blocked PostgreSQL's shutdown and DDL](PG2-full-log-blocks-postgres.md) |
+| PG5 | fixed | [a refused connection closed the working stream](PG5-refused-connection-stops-stream.md) |
+| PG8 | **partly fixed** | [a source that was cut off from PostgreSQL kept its role](PG8-isolated-source.md) |
+| PG9 | fixed | [overlapping savepoints kept a slot from being created](PG9-savepoints-starve-slot.md) |
+| PG10 | fixed | [an open load delayed the truncation before it](PG10-load-after-truncation.md) |
+| PG11 | **partly fixed** | [the checks of a large catalog exceeded their budget](PG11-catalog-check-budget.md) |
+| T204 | fixed | [`remove-slot` dropped the slot of a running snapshot](T204-remove-slot-during-snapshot.md) |
+| T301 | fixed | [a return to the first claims showed the rows of the second](T301-claims-return-within-a-round-trip.md) |
+| T302 | fixed | [the Python client took a slow message for empty buffers](T302-python-slow-messages.md) |
+| T303 | fixed | [a committed `mutate` was rejected after a gateway's pause](T303-answer-precedes-stale.md) |
+| T304 | fixed | [a restore between two partition counts lost the rows of mutations](T304-restore-between-partition-counts.md) |
+| U36 | fixed | [engines with a budget of 512 MiB were killed](U36-small-engines-exceed-budget.md) |
+| U40 | fixed | [a copy did not end beside a stream that stayed behind](U40-copy-beside-lagging-stream.md) |
+| U80 | fixed | [a source did not start if PostgreSQL streamed every transaction](U80-every-transaction-streamed.md) |
+| U38, U19 | **open** | [what an engine's memory budget still does not cover](U38-engine-without-a-disk.md) |
 
 ## Without a number
 
@@ -652,7 +668,6 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 
 Seen once or suspected, and not examined since:
 
-- With `debug_logical_replication_streaming = immediate`, a source was not ready within 60 s.
 - Frequent deploys with rewinds stalled tabs for up to 18 s on a busy machine, without a control run.
 - Replaced bases filled a disk of 3.7 times the table on a second deploy, and offline tabs got `expired`.
 - With `connect_timeout=0` and a silent host, a source's file descriptors grew from 28 to 101 in 40 s.

@@ -6,7 +6,7 @@
 --postgres` did not start. At `max_connections`, the status was "No primary is active".
 
 **Cause.** That role does not own the publication. The reason of a table without rows ignores a failed publication, which `livejoin status` only appends. `remove-slot`
-counts the kept publication as an error, and `dev` needs one of its own, `livejoin_dev`. All three print the statement for the owner. The last report followed from PG5,
+counts the kept publication as an error, and `dev` needs one of its own, `livejoin_dev`. All three print the statement for the owner. The last report followed from [PG5](PG5-refused-connection-stops-stream.md), now fixed,
 in which the source closed its stream.
 
 **State.** Open. No fix has been attempted.
