@@ -146,6 +146,7 @@ pub fn start_proxy(server_address: SocketAddr, state: Arc<ProxyState>) -> Socket
 
 struct Fixture {
     case: Case,
+    slot_name: String,
     proxy: Arc<ProxyState>,
     cluster: Cluster,
     client: Client,
@@ -160,8 +161,7 @@ impl Fixture {
         let proxy = Arc::<ProxyState>::default();
         let url = build_url(start_proxy(server_address, proxy.clone()));
         let cluster = Cluster::start(&url, QUERY, &[SMALL_CLUSTER, &["--postgres-slot", name]].concat());
-        let trigger_sql = case.trigger_sql.replace("livejoin", name).leak();
-        Self { case: Case { trigger_sql, ..case }, proxy, cluster, client }
+        Self { case, slot_name: name.to_owned(), proxy, cluster, client }
     }
 
     fn inject_fault(&mut self) {
@@ -172,7 +172,7 @@ impl Fixture {
             Fault::PauseLog => self.cluster.list_nodes().into_iter().find(|node| node["role"] == "log"),
         };
         self.proxy.expected_statements.lock().unwrap().extend(self.case.statements.iter().rev());
-        self.client.batch_execute(self.case.trigger_sql).unwrap();
+        self.client.batch_execute(&self.case.trigger_sql.replace("livejoin", &self.slot_name)).unwrap();
         let description = format!("the source has sent the statements of {:?}", self.case);
         self.cluster.wait_until(&description, || self.proxy.has_fault.load(Ordering::SeqCst));
     }
@@ -231,7 +231,11 @@ fn start_cases(cases: Vec<Case>) -> (Vec<Fixture>, TestPostgres) {
     let address = SocketAddr::from(([127, 0, 0, 1], query_integer(&mut server.connect(), "SHOW port") as u16));
     let start_fixture = |(index, case)| Fixture::start(case, &format!("case_{index}"), address, &server);
     let mut fixtures = map_concurrently(cases.into_iter().enumerate(), start_fixture);
-    map_concurrently(&mut fixtures, Fixture::inject_fault);
+    // A slot's creation would wait until the write transactions of the other cases have expired.
+    let (reloads, others): (Vec<_>, Vec<_>) = fixtures.iter_mut().partition(|it| it.case.trigger_sql == RELOAD_SQL);
+    for group in [reloads, others] {
+        map_concurrently(group, Fixture::inject_fault);
+    }
     (fixtures, server)
 }
 
