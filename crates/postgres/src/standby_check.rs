@@ -75,7 +75,9 @@ impl StandbyCheck {
         let catalog =
             Catalog::read_scope(connection, &self.slot_name, files, Some(deployed), CatalogScope::AllTables, None)
                 .await?;
-        let mapping = Mapping::build(catalog, files, &Schema::default())?;
+        // A takeover compiles at the log's cluster version, which may accept queries that a later one refuses.
+        let previous = Schema { cluster_version: deployed.cluster_version, ..Schema::default() };
+        let mapping = Mapping::build(catalog, files, &previous)?;
         ShadowingCheck::skip_parse_trees().check_queries(connection, &mapping.application).await
     }
 }

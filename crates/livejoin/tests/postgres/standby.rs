@@ -69,3 +69,19 @@ fn hand_over_to_a_standby_when_only_the_active_source_cannot_connect() {
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
     assert_eq!((recorder.get_reset_count(), cluster.count_copies()), (0, 1));
 }
+
+#[cfg(debug_assertions)]
+#[test]
+fn become_ready_before_the_upgrade_is_finalized_with_a_query_that_only_the_next_cluster_version_refuses() {
+    use crate::cluster::{Release, create_application};
+
+    let database = Database::start(SCHEMA);
+    let directory = create_application("SELECT avg(x) FROM (SELECT id::float8 AS x FROM items ORDER BY id LIMIT 9) s");
+    let mut cluster = Cluster::spawn_release(directory, &database.server.get_url(), TWO_SOURCES, Release::Previous);
+    cluster.wait_for_manifest();
+    cluster.wait_for_source("streaming");
+    cluster.release = Release::Current;
+    cluster.restart_with_files(|| {});
+    cluster.wait_for_source("streaming");
+    cluster.wait_for_readiness();
+}
