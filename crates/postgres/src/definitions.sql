@@ -57,7 +57,7 @@ WITH RECURSIVE namespace AS (
 ), locked (oid) AS (
     :locked_relations
 ), printed AS MATERIALIZED (
-    -- Printing locks each relation that the tree names. A rename changes the text, but not the tree.
+    -- Printing locks each relation that the tree names, or whose row type it has. A rename changes the text, but not the tree.
     SELECT parsed.*, is_locked, revision, CASE
         WHEN is_locked THEN :known_texts ->> revision
         WHEN class_id = 'pg_rewrite'::regclass THEN rtrim(pg_get_viewdef(relation_id), ';')
@@ -72,7 +72,15 @@ WITH RECURSIVE namespace AS (
                 ARRAY(SELECT enumlabel FROM pg_type t JOIN pg_enum e ON enumtypid IN (t.oid, typelem)
                     WHERE refclassid = 'pg_type'::regclass AND t.oid = refobjid ORDER BY e.oid)
             ), ' ' ORDER BY refclassid, refobjid)))), 'hex')
-        FROM (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE classid = class_id AND objid = id) used
+        FROM (
+            WITH RECURSIVE used_type (type_id) AS (
+                SELECT match[1]::oid FROM regexp_matches(tree, '(?:type|typeid) (\d{5,10}) :', 'g') match
+                WHERE match[1]::bigint < 2 ^ 32
+                UNION SELECT (SELECT greatest(typbasetype, typelem) FROM pg_type WHERE oid = type_id) FROM used_type)
+            SELECT refclassid, refobjid FROM pg_depend WHERE classid = class_id AND objid = id
+            UNION SELECT 'pg_class'::regclass::oid, typrelid
+            FROM used_type, LATERAL (SELECT typrelid FROM pg_type WHERE oid = type_id AND typrelid <> 0 OFFSET 0) row_type
+        ) used
     ) state (is_locked, revision)
 ), printed_texts (texts) AS (
     -- A join with `printed`, which has no index, would scan it for each definition.

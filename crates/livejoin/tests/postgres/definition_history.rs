@@ -9,7 +9,7 @@ use livejoin_test_postgres::postgres::Client;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Release, SMALL_CLUSTER, create_application, create_command, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
@@ -89,6 +89,10 @@ const BACKLOG_BATCH_COUNT: usize = 12;
 const BUSY_SOURCE_BACKEND_COUNT_SQL: &str = "SELECT count(*) FROM pg_stat_activity
     WHERE application_name LIKE 'livejoin%' AND backend_type = 'client backend' AND state <> 'idle'";
 
+/// The statement that ends a check while a refusal is delayed.
+const BLOCKED_CHECK_COUNT_SQL: &str = "SELECT count(*) FROM pg_stat_activity
+    WHERE state = 'idle' AND query LIKE 'SELECT coalesce(json_object_agg(object_id, hash)%'";
+
 /// What happens to the paused source.
 #[derive(Clone, Copy, Debug)]
 enum Recovery {
@@ -115,11 +119,15 @@ fn format_queries(revision: usize) -> String {
 
 impl History {
     fn start(source_role: &str, release: Release) -> Self {
+        Self::start_with_argument(source_role, release, "--primary-arg=--migration-timeout=50ms")
+    }
+
+    fn start_with_argument(source_role: &str, release: Release, argument: &str) -> Self {
         let (database, directory) = (Database::start(SCHEMA_SQL), create_application(""));
         fs::write(directory.path().join("queries.sql"), format_queries(1)).unwrap();
         fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nrole = 'member'").unwrap();
         let url = format!("postgresql://{source_role}@{}/postgres", database.port.get_address());
-        let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=50ms"]].concat();
+        let arguments = [SMALL_CLUSTER, &[argument]].concat();
         let mut cluster = Cluster::spawn_release(directory, &url, &arguments, release);
         cluster.wait_for_manifest();
         if release == Release::Previous {
@@ -380,5 +388,39 @@ fn assume_a_reverted_role_attribute_after_seconds_without_a_check() {
         history.toggle_migration(ROLE_ATTRIBUTE);
         history.client.batch_execute("SELECT pg_sleep(2.1)").unwrap();
     });
+    history.check_results();
+}
+
+#[test]
+fn publish_no_version_of_a_query_that_a_reverted_role_attribute_denied_within_the_migration_timeout() {
+    let mut history =
+        History::start_with_argument("livejoin", Release::Current, "--primary-arg=--migration-timeout=5m");
+    history.commit_transaction("ALTER ROLE reporter SUPERUSER; REVOKE SELECT ON docs FROM reporter");
+    history.wait_for_results();
+    let migration = ["ALTER ROLE reporter NOSUPERUSER", "ALTER ROLE reporter SUPERUSER"];
+    let sender_pid = query_integer(&mut history.client, "SELECT max(active_pid) FROM pg_replication_slots");
+    let wal_sender = json!({"pid": sender_pid});
+    history.cluster.pause_node(&wal_sender);
+    history.toggle_migration(migration);
+    history.add_backlog();
+    let client = &mut history.client;
+    history.cluster.wait_until("a check has seen the refusal", || query_integer(client, BLOCKED_CHECK_COUNT_SQL) > 0);
+    history.toggle_migration(migration);
+    send_signal(&wal_sender, Signal::CONT);
+    history.check_results();
+}
+
+#[test]
+fn apply_the_label_of_an_enum_that_only_a_policy_uses_to_no_other_version() {
+    let mut history = History::start("postgres", Release::Current);
+    history.commit_transaction(
+        "CREATE TYPE level AS ENUM ('0'); CREATE TABLE unread (id int PRIMARY KEY, value level);
+        CREATE POLICY by_label ON docs AS RESTRICTIVE USING (id::text <> '0'::level::text)",
+    );
+    let migration = ["ALTER TYPE level RENAME VALUE '0' TO '2'", "ALTER TYPE level RENAME VALUE '2' TO '0'"];
+    for migrations in [&[migration, migration][..], &[migration], &[migration]] {
+        history.wait_for_results();
+        history.toggle_in_backlog(Recovery::Resume, migrations);
+    }
     history.check_results();
 }

@@ -76,3 +76,37 @@ fn deploy_a_query_of_another_table_beside_a_lock() {
     };
     check_queries_beside_lock(deploy_query, true, &["[1]"]);
 }
+
+#[test]
+fn serve_every_query_after_a_restart_beside_a_lock_on_the_row_type_of_a_function() {
+    let database = Database::start(&format!(
+        "{SCHEMA_SQL}; CREATE DOMAIN note AS notes;
+        CREATE FUNCTION list_rows() RETURNS SETOF notes LANGUAGE sql STABLE AS 'SELECT * FROM notes';
+        CREATE FUNCTION list_values() RETURNS SETOF note LANGUAGE sql STABLE AS 'SELECT notes::note FROM notes';
+        CREATE VIEW team_id AS SELECT 1 AS one FROM list_values();
+        CREATE VIEW row_ids AS SELECT id FROM list_rows(); GRANT SELECT ON row_ids TO member"
+    ));
+    // The source also prints the view `team_id`, since a query has that identifier.
+    let cluster = start_cluster_with(&database, &["SELECT team_id FROM items", "SELECT id FROM row_ids"], &[]);
+    commit_mutation(&database, &cluster, 0, "SELECT");
+    let _lock_holder = OpenTransaction::start(&database, "LOCK notes");
+    cluster.kill_source(|| {});
+    let version = commit_mutation(&database, &cluster, 1, "INSERT INTO items VALUES (1, 1)");
+    assert_eq!([0, 1].map(|index| query_rows(&cluster, index, &version)), [["[1]"], ["[1]"]]);
+}
+
+#[test]
+fn fail_a_revoked_query_while_a_lock_hides_the_policy_of_another() {
+    let database = Database::start(SCHEMA_SQL);
+    let cluster = start_cluster_with(&database, &QUERIES, &["--primary-arg=--migration-timeout=0s"]);
+    commit_mutation(&database, &cluster, 0, "SELECT");
+    let lock_holder = OpenTransaction::start(&database, "LOCK notes");
+    let version = commit_mutation(&database, &cluster, 1, "GRANT auditor TO member");
+    database.execute("REVOKE SELECT ON items FROM member");
+    cluster.wait_until("the revoked query fails", || {
+        let response = query_with_params(&cluster, 0, &json!({}), &json!({"sub": "1"}), &version);
+        response.to_string().contains("permission denied")
+    });
+    lock_holder.commit();
+    assert_eq!(query_rows(&cluster, 1, &version), ["[1]", "[2]"]);
+}

@@ -115,7 +115,10 @@ impl CatalogWatcher {
             self.report_reverts(connection, handle).await?;
         }
         if self.is_blocked {
-            self.guard.mark_changed_objects(connection, &mut check).await?;
+            let dependency_ids = self.guard.mark_changed_objects(connection, &mut check).await?;
+            if !dependency_ids.is_empty() {
+                handle.call(move |ingest| ingest.observe_changed_dependencies(dependency_ids)).await?;
+            }
         }
         Ok(check)
     }
@@ -163,8 +166,7 @@ impl CatalogWatcher {
             self.needed_relation_ids.send_replace(needed_ids);
         }
         // A query waits without a timeout for a lock that hides one of its definitions.
-        let locked_names = sources.current.list_locked_names();
-        let refused_names = &sources.current.list_refused_names() - &locked_names;
+        let refused_names = &sources.current.list_refused_names() - &sources.current.list_locked_names();
         let has_new_refusal = !refused_names.is_subset(&self.mapping.list_refused_names());
         self.refusal_timer.set_refused_queries(refused_names, Instant::now());
         let is_refusal_delayed = self.refusal_timer.is_refusal_delayed(config.migration_timeout, Instant::now());
@@ -182,9 +184,7 @@ impl CatalogWatcher {
             return Ok(());
         }
         self.mapping = sources.current.clone();
-        handle
-            .call(move |ingest| ingest.set_sources(sources, is_refusal_delayed || !locked_names.is_empty()))
-            .await??;
+        handle.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
         self.guard.replace_with(connection, guard).await
     }
 }

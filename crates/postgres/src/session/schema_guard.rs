@@ -25,7 +25,7 @@ use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::definitions::fill_template;
-use crate::dependencies::{DependencyStates, OVERLOADS_DEPENDENCY_ID, WatchedDependencies};
+use crate::dependencies::{DependencyId, DependencyStates, OVERLOADS_DEPENDENCY_ID, WatchedDependencies};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
@@ -255,11 +255,18 @@ impl SchemaGuard {
     }
 
     /// Marks the tables and dependencies as altered whose catalog rows differ from those that the guard was read with.
-    pub async fn mark_changed_objects(&self, connection: &mut Connection, check: &mut CatalogCheck) -> Result<()> {
+    /// Returns the ids of those dependencies.
+    pub async fn mark_changed_objects(
+        &self,
+        connection: &mut Connection,
+        check: &mut CatalogCheck,
+    ) -> Result<BTreeSet<DependencyId>> {
         let hashes: BTreeMap<u32, String> = connection.query_json(&self.object_hashes_sql).await?;
         let object_ids = self.table_ids.keys().copied().chain(self.dependencies.list_object_ids());
-        self.mark_altered(object_ids.filter(|id| hashes.get(id) != self.object_hashes.get(id)), check);
-        Ok(())
+        let changed_ids = object_ids.filter(|id| hashes.get(id) != self.object_hashes.get(id));
+        let changed_ids = Vec::from_iter(changed_ids);
+        self.mark_altered(changed_ids.iter().copied(), check);
+        Ok(changed_ids.into_iter().filter_map(|id| self.dependencies.find_dependency_id(id)).collect())
     }
 
     /// For a reload: returns the tables that have changed since the guard was read, or may have.

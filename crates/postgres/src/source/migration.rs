@@ -1,5 +1,6 @@
 //! The calls by which a session reports catalog changes, copies single tables and deploys applications.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use livejoin_sql::ApplicationSource;
 use super::checkpoint::{StoredTable, TableState};
 use super::deployment::{DeployError, DeployId, Sources};
 use super::ingest::Ingest;
-use crate::dependencies::DependencyStates;
+use crate::dependencies::{DependencyId, DependencyStates};
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::setup::LOCKED_TABLE_MESSAGE;
@@ -104,6 +105,11 @@ impl Ingest<'_> {
     /// Takes the result of `hidden_rows.sql`, which was read before `lsn`. Must precede the messages that it covers.
     pub fn observe_hidden_rows(&mut self, hidden_rows: DependencyStates, lsn: u64) {
         self.active.get_stream_mut().tables.observe_hidden_rows(hidden_rows, lsn);
+    }
+
+    /// Takes the dependencies that differ from those of the last `set_sources`. Must precede the messages that the check covers.
+    pub fn observe_changed_dependencies(&mut self, ids: BTreeSet<DependencyId>) {
+        self.active.get_stream_mut().tables.observe_changed_dependencies(ids);
     }
 
     /// Must precede the messages that were received during `gap`.

@@ -86,7 +86,7 @@ pub(crate) struct Tables {
     /// The tables without a live copy whose newest copy has failed. A pending deploy may be the remedy.
     uncopyable_names: BTreeSet<String>,
     is_deploy_due: bool,
-    /// Whether a deployed query that the current mapping refuses waits instead of failing.
+    /// Whether a deployed query that the current mapping refuses waits instead of failing. One with a locked definition always does.
     pub is_refusal_delayed: bool,
     transaction_bytes_max: usize,
     arena: Bump,
@@ -249,6 +249,10 @@ impl Tables {
 
     pub fn observe_hidden_rows(&mut self, hidden_rows: DependencyStates, lsn: u64) {
         self.is_deploy_due |= self.query_waits.observe_hidden_rows(&self.mappings, hidden_rows, lsn);
+    }
+
+    pub fn observe_changed_dependencies(&mut self, ids: BTreeSet<DependencyId>) {
+        self.is_deploy_due |= self.query_waits.observe_changed_dependencies(ids);
     }
 
     pub fn observe_gap(&mut self, gap: ObservationGap) {

@@ -50,6 +50,9 @@ pub(crate) struct DefinitionHistory {
     /// The queries that have not been tested for overloads since those, or the queries' definitions, changed.
     #[serde(default)]
     untested_query_names: BTreeSet<String>,
+    /// The dependencies that a check has seen with other rows than `revisions` describes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    changed_dependency_ids: BTreeSet<DependencyId>,
     /// By the name of a query: the LSN from which its definitions are proven, until the log has reached that.
     valid_from_lsns: BTreeMap<String, u64>,
 }
@@ -143,6 +146,7 @@ impl QueryWaits {
             let known_fingerprints = if is_current { &old_fingerprints } else { &old_target_fingerprints };
             !known_fingerprints.contains(&query.fingerprint)
                 || has_dependency(query, |id| evidence.dependency_revisions.get(&id) != old_history.revisions.get(&id))
+                || has_dependency(query, |id| old_history.changed_dependency_ids.contains(&id))
         };
         // A query keeps the result of its last test while nothing changes.
         let mut untested_names = evidence.untested_query_names;
@@ -155,6 +159,7 @@ impl QueryWaits {
         let lsn = mappings.get_newest().catalog_lsn.max(mappings.current.catalog_lsn);
         self.delay_queries(mappings, lsn, |query| has_changed(query) || has_name(query, &tested_names));
         self.history.revisions = evidence.dependency_revisions;
+        self.history.changed_dependency_ids.clear();
         self.history.overload_revision = evidence.overload_revision;
         self.history.untested_query_names = untested_names;
         self.is_history_updated |= self.history != old_history;
@@ -169,6 +174,16 @@ impl QueryWaits {
         self.is_history_updated |= hidden_rows != old_rows;
         let has_changed = |id| hidden_rows.get(&id).is_some_and(|rows| old_rows.get(&id) != Some(rows));
         self.delay_queries(mappings, lsn, |query| has_dependency(query, has_changed))
+    }
+
+    /// Takes the dependencies that have changed while `observe_catalog` is postponed. Returns whether one is new.
+    ///
+    /// A reverted role attribute may restore the revision, so their queries wait for the next `observe_catalog` and its LSN.
+    pub fn observe_changed_dependencies(&mut self, ids: BTreeSet<DependencyId>) -> bool {
+        let has_new_id = !ids.is_subset(&self.history.changed_dependency_ids);
+        self.history.changed_dependency_ids.extend(ids);
+        self.is_history_updated |= has_new_id;
+        has_new_id
     }
 
     pub fn observe_gap(&mut self, gap: ObservationGap) {
@@ -200,10 +215,12 @@ impl QueryWaits {
 
     /// `application` is that of the current mapping.
     pub fn list_wait_reasons(&self, application: &Application, check: &CatalogCheck) -> WaitReasons {
+        let is_altered =
+            |id| check.altered_dependency_ids.contains(&id) || self.history.changed_dependency_ids.contains(&id);
         let find_reason = |query: &Query| {
             if self.history.valid_from_lsns.contains_key(&query.name) {
                 Some(UNPROVEN_REASON)
-            } else if has_dependency(query, |id| check.altered_dependency_ids.contains(&id)) {
+            } else if has_dependency(query, is_altered) {
                 Some("a migration is changing a view, function, policy or privilege")
             } else {
                 let is_untested = has_name(query, &self.history.untested_query_names);

@@ -312,13 +312,16 @@ impl Tables {
         changed
     }
 
-    /// Returns the queries that do not compile, and that wait for a further transaction of their migration.
+    /// Returns the queries that do not compile, and that wait for a further transaction of their migration, or for a lock.
     fn list_broken_queries(&self, deployed: &Application) -> Vec<String> {
         let is_served = |name: &String| {
             deployed.get_query(name).is_ok() || deployed.get_schema().waiting_queries.contains_key(name)
         };
         let refused_names = self.mappings.current.list_refused_names().into_iter();
-        refused_names.filter(|name| self.is_refusal_delayed && is_served(name)).collect()
+        let locked_names = self.mappings.current.list_locked_names();
+        refused_names
+            .filter(|name| (self.is_refusal_delayed || locked_names.contains(name)) && is_served(name))
+            .collect()
     }
 
     /// Below cluster version 13, only a query that compiles can wait. Returns `old_schema`, in which the tables wait that differ
