@@ -460,6 +460,8 @@ fn refuse_a_guard_that_compares_its_key_in_another_form() {
         ("owner_id = :key::text::varchar(3)", "path = :key", true),
         ("owner_id IN (SELECT btrim(:key))", "path = :key", true),
         ("owner_id IN (SELECT * FROM unnest(string_to_array(:key, ',')))", "path = :key", true),
+        ("NULLIF(lower(owner_id), lower(:key)) IS NULL", "path = :key", true),
+        ("starts_with(owner_id, :key)", "path = :key", true),
         ("lower(owner_id) = :key", "lower(path) = :key", false),
         ("id::text = :key", "labels ->> 'project' = :key", false),
         ("id = :key", "(labels ->> 'project')::int = :key", false),
@@ -473,6 +475,55 @@ fn refuse_a_guard_that_compares_its_key_in_another_form() {
         let is_expected = error.as_ref().map(|message| message.contains("do not compare \"key\" alike"));
         assert_eq!(is_expected, is_refused.then_some(true), "{guard_condition}: {error:?}");
     }
+}
+
+#[test]
+fn refuse_a_guard_that_can_hold_without_testing_a_key() {
+    const TWO_TABLES: &str =
+        "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
+    const ONE_TABLE: &str = "SELECT id FROM issues WHERE project_id = :a AND id = :b";
+    const OWNS: &str = "EXISTS (SELECT FROM projects WHERE owner_id = :jwt_sub AND id = ";
+    for (condition, query, is_refused) in [
+        ("$ANY(ARRAY[:a::int, :b::int]))", TWO_TABLES, true),
+        ("$COALESCE(:a::int, :b::int))", TWO_TABLES, true),
+        ("$:a::int * 1000 + :b::int)", ONE_TABLE, true),
+        ("$:a) OR $:b)", TWO_TABLES, true),
+        ("$:a) OR $:a) AND $:b)", TWO_TABLES, true),
+        ("CASE WHEN $:a) THEN true ELSE $:b) END", TWO_TABLES, true),
+        ("EXISTS (SELECT FROM projects WHERE owner_id = :jwt_sub AND id IN (:a, :b))", TWO_TABLES, true),
+        (
+            "EXISTS (SELECT FROM projects WHERE id = :a AND owner_id = :jwt_sub UNION ALL SELECT FROM projects WHERE id = :b)",
+            TWO_TABLES,
+            true,
+        ),
+        ("$:a) AND $:b)", TWO_TABLES, false),
+        ("$:a) AND $:b) OR :jwt_is_admin", TWO_TABLES, false),
+        ("$:a) OR EXISTS (SELECT FROM issues WHERE id = :b AND project_id = :a AND path = :jwt_sub)", ONE_TABLE, false),
+        (":b::int IN (SELECT id FROM projects WHERE owner_id = :jwt_sub AND id <> :a)", TWO_TABLES, false),
+    ] {
+        let error = find_guard_error(&format!("SELECT 1 WHERE {}", condition.replace('$', OWNS)), query);
+        assert_eq!(error.is_some(), is_refused, "{condition}: {error:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "T403: ")]
+fn refuse_a_recursion_that_counts_from_a_key_up_to_an_unguarded_parameter() {
+    let query =
+        "WITH RECURSIVE r AS (SELECT id FROM projects WHERE id = :id UNION SELECT id + 1 FROM r WHERE id < :last_id)
+        SELECT owner_id FROM r JOIN projects USING (id)";
+    let error = find_guard_error("SELECT 1 FROM projects WHERE id = :id AND owner_id = :jwt_sub", query);
+    assert!(error.is_some(), "T403: a client chooses the keys that the recursion reaches");
+}
+
+#[test]
+#[should_panic(expected = "T403: ")]
+fn refuse_a_guard_that_folds_its_key_in_an_aggregate() {
+    let guard = "SELECT 1 FROM projects WHERE owner_id <> :jwt_sub AND lower(owner_id) = (SELECT max(lower(:key)))";
+    assert!(
+        find_guard_error(guard, "SELECT id FROM issues WHERE path = :key").is_some(),
+        "T403: the guard folds its key"
+    );
 }
 
 #[test]
@@ -539,6 +590,8 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
         "SELECT 1 FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub WHERE b.user_id IS NULL",
         "SELECT CASE WHEN :jwt_sub = 'guest' THEN NULL ELSE user_id END AS value FROM members",
         "SELECT coalesce((SELECT 'hidden' $members), user_id) AS value FROM members",
+        "SELECT to_jsonb(members) - ARRAY[:jwt_sub::text] AS value FROM members",
+        "SELECT left(user_id, 9 - (SELECT count(*)::int $members)) AS value FROM members",
         "SELECT user_id FROM members LIMIT length(:jwt_sub)",
         "SELECT user_id FROM members OFFSET length(:jwt_sub)",
         "SELECT :jwt_sub::text IS NULL AS is_guest WHERE NOT EXISTS (SELECT $members)",

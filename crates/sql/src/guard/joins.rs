@@ -7,6 +7,7 @@ use livejoin_data::Function;
 
 use super::definitions::{list_nested_items, split_quantified_subquery};
 use super::dependencies::Dependencies;
+use super::tested_parameters::{Alternatives, TestedParameters, intersect_alternatives};
 use crate::binder::BoundStatement;
 use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
@@ -29,6 +30,7 @@ fn analyze_statement(statement: &BoundStatement, tested: VariableSet, accepts_ga
         dependencies: &Dependencies::new(statement, &tested),
         parameters: &statement.variables.list_parameters(),
         tested: &tested,
+        gate_tests: &TestedParameters::new(statement, &statement.variables.list_parameters(), false),
         accepts_gates,
         follows_subqueries: true,
         joined: tested.clone(),
@@ -66,6 +68,7 @@ struct JoinAnalysis<'a> {
     dependencies: &'a Dependencies<'a>,
     parameters: &'a VariableSet,
     tested: &'a VariableSet,
+    gate_tests: &'a TestedParameters,
     /// Whether a *gate*, which is a condition on claims that reads no row of its block, acts as the guard of that block.
     accepts_gates: bool,
     /// False within a subquery below `OR`, which bounds the time of the analysis.
@@ -282,17 +285,18 @@ impl JoinAnalysis<'_> {
     /// Joins all tables of `block` if it has a gate on claims alone. Returns the parameters that its conditions test against
     /// a claim, which are joined only within `block`.
     fn apply_gates(&mut self, block: &Block) -> VariableSet {
-        let mut conditions =
-            Vec::from_iter(block.predicates.iter().map(|predicate| self.list_arguments(predicate, block)));
+        let analyze_predicate = |it| (self.list_arguments(it, block), self.gate_tests.analyze_scalar(it));
+        let mut conditions = Vec::from_iter(block.predicates.iter().map(analyze_predicate));
         let semi_joins = block.items.iter().filter(|item| matches!(item, Item::Semi(_)));
-        conditions.extend(semi_joins.map(Item::list_free_variables));
+        conditions.extend(semi_joins.map(|item| (item.list_free_variables(), self.gate_tests.analyze_semi_join(item))));
         let mut gated = VariableSet::new();
-        for variables in conditions.iter().filter(|variables| !variables.is_disjoint(self.tested)) {
+        for (variables, alternatives) in conditions.iter().filter(|(variables, _)| !variables.is_disjoint(self.tested))
+        {
             if variables.is_subset(self.tested) {
                 let tables = list_nested_items(block).into_iter().filter(|item| matches!(item, Item::Table(_)));
                 self.joined.extend(tables.flat_map(Item::list_outputs));
             } else if variables.is_subset(self.parameters) {
-                gated.extend(variables);
+                gated.extend(self.list_gated_parameters(alternatives));
             }
         }
         for (left, right) in block.predicates.iter().filter_map(Scalar::as_equality) {
@@ -305,6 +309,14 @@ impl JoinAnalysis<'_> {
         let gated = &gated - &self.joined;
         self.joined.extend(&gated);
         gated
+    }
+
+    /// Returns the parameters that every alternative of a gate tests. One on claims alone, as `OR :jwt_is_admin`, admits all.
+    fn list_gated_parameters(&self, alternatives: &Alternatives) -> VariableSet {
+        let has_claim = |tested: &VariableSet| !tested.is_disjoint(self.tested);
+        let admits_all = |tested: &VariableSet| has_claim(tested) && tested.is_subset(self.tested);
+        let gated = intersect_alternatives(alternatives.iter().filter(|tested| !admits_all(tested)));
+        if alternatives.iter().any(has_claim) { gated } else { VariableSet::new() }
     }
 }
 

@@ -28,6 +28,7 @@ const SELECTING_FUNCTIONS: &[&str] = &[
     "->", "->>", "#>", "#>>", "[]", "json_array_elements value", "jsonb_array_elements value",
     "json_array_elements_text value", "jsonb_array_elements_text value",
 ];
+const PREFIX_FUNCTIONS: &[&str] = &["starts_with", "^@"];
 /// A guard compares these with a count, besides testing the elements.
 const ARRAY_SIZE_FUNCTIONS: &[&str] = &["cardinality", "array_length"];
 
@@ -59,7 +60,8 @@ impl<'a> KeyComparisons<'a> {
     pub fn find_parameter_folding(&self) -> Option<String> {
         self.list_comparisons().into_iter().find_map(|(function, operands)| {
             let name = get_predicate(function).get_name();
-            let is_pattern = self.is_key(&operands[1]) && name.trim_start_matches('!').starts_with('~');
+            let is_pattern = self.is_key(&operands[1])
+                && (name.trim_start_matches('!').starts_with('~') || PREFIX_FUNCTIONS.contains(&name));
             let key_foldings = operands.iter().filter(|it| self.is_key(it)).flat_map(|it| self.list_foldings(it));
             key_foldings.chain((is_pattern || name.ends_with("~*")).then(|| "a pattern".to_owned())).next()
         })
@@ -78,7 +80,7 @@ impl<'a> KeyComparisons<'a> {
         let (mut comparisons, mut stack) = (Vec::new(), list_expressions(&self.statement.block));
         while let Some(expression) = stack.pop() {
             let Some((function, operands)) = expression.as_call() else { continue };
-            if expression.data_type == DataType::Boolean
+            if (expression.data_type == DataType::Boolean || *function == Function::NullIf)
                 && operands.len() == 2
                 && operands.iter().any(|operand| self.is_key(operand))
                 && !expression.list_variables().is_subset(&self.key_values)

@@ -4,7 +4,8 @@
 //!
 //! 1. A guard selects only constants ([`columns`]), so its only outcome is whether it has a row.
 //! 2. The query uses a guarded parameter as a key ([`key_uses`]), so a value selects only the rows that are equal to it.
-//!    The guard compares it in the same form ([`key_forms`]). Each other table is joined to those rows or to a claim ([`joins`]).
+//!    The guard compares it in the same form ([`key_forms`]). Each other table is joined to those rows or to a claim ([`joins`]),
+//!    whichever alternative of the guard holds ([`tested_parameters`]).
 //! 3. The guard must also pass for each element of a guarded array ([`elements`]), so an array reads only the keys that
 //!    the client could read one at a time.
 //!
@@ -22,6 +23,7 @@ mod key_forms;
 mod key_uses;
 mod optional_claims;
 mod rows;
+mod tested_parameters;
 
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
@@ -29,6 +31,7 @@ use sqlparser::tokenizer::Location;
 pub(crate) use self::joins::list_unrestricted_tables;
 use self::key_forms::KeyComparisons;
 pub(crate) use self::optional_claims::check_optional_claim;
+use self::tested_parameters::TestedParameters;
 use crate::binder::BoundStatement;
 use crate::error::{Result, bail, format_suggestion};
 use crate::plan::Variable;
@@ -122,21 +125,47 @@ pub(crate) fn apply_guard(
             guarded.guard_array_indexes.push(guard_index);
         }
     }
-    if guard.parameters.iter().any(|it| it.claim.is_none() && !declared_names.contains(&it.name)) {
-        check_joins(&guarded, statement, &guard, location)?;
+    let mut keys = guard_statement.variables.list_parameters();
+    let find_guard_parameter = |variable: &Variable| guard.parameters.get(variable.get_index());
+    keys.retain(|it| {
+        find_guard_parameter(it).is_some_and(|it| it.claim.is_none() && !declared_names.contains(&it.name))
+    });
+    if !keys.is_empty() {
+        let alternatives = TestedParameters::new(guard_statement, &keys, true).alternatives;
+        for tested_keys in [&keys].into_iter().chain(alternatives.iter().filter(|tested_keys| **tested_keys != keys)) {
+            let untested_names = (&keys - tested_keys).into_iter().map(|key| &*guard.parameters[key.get_index()].name);
+            check_joins(&guarded, statement, &guard, &Vec::from_iter(untested_names), location)?;
+        }
     }
     share_defaults(&guarded, &mut guard, location)?;
     Ok(guarded.attach_guard(guard))
 }
 
-fn check_joins(guarded: &Query, statement: &BoundStatement, guard: &Query, location: Location) -> Result<()> {
+/// `untested_names` are the parameters that `guard` does not test in one of its alternatives.
+fn check_joins(
+    guarded: &Query,
+    statement: &BoundStatement,
+    guard: &Query,
+    untested_names: &[&str],
+    location: Location,
+) -> Result<()> {
     let mut tested = statement.variables.list_parameters();
     tested.retain(|variable| {
         // The others are the values of a filter.
         let Some(Parameter { name, claim, .. }) = guarded.parameters.get(variable.get_index()) else { return false };
-        claim.is_some() || guard.parameters.iter().any(|parameter| parameter.name == *name)
+        claim.is_some()
+            || guard.parameters.iter().any(|parameter| parameter.name == *name) && !untested_names.contains(&&**name)
     });
     let Some(table) = joins::list_unjoined_tables(statement, tested).first().copied() else { return Ok(()) };
+    if let Some(name) = untested_names.first() {
+        bail!(
+            location,
+            "guard query \"{}\" can have a row without testing \"{name}\" by itself, so a client may read other rows of \
+             \"{}\"; compare each parameter with a column in a condition of its own, on each side of an OR",
+            guard.name,
+            table.alias
+        );
+    }
     bail!(
         location,
         "query \"{}\" does not join \"{}\" to the rows that guard query \"{}\" permits, so a client may read its \

@@ -298,7 +298,6 @@ impl ClaimAnalysis {
                 effect
             }
             _ if function.is_strict() && effect == Effect::Null => effect,
-            _ if function.is_strict() => Effect::Arbitrary,
             _ => {
                 let first_index = effects.iter().position(|effect| *effect != Effect::Unchanged).unwrap_or_default();
                 self.analyze_alternatives(operands[first_index], operands.iter().copied())
