@@ -63,13 +63,13 @@ impl Variables {
 }
 
 /// An item precedes the items that read its columns. A block without items has one row.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Block {
     pub items: Vec<Item>,
     pub predicates: Vec<Scalar>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Item {
     Table(TableReference),
     /// One row with one computed column.
@@ -100,7 +100,7 @@ pub(crate) enum Item {
     PreviousRows(Vec<Variable>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct TableReference {
     pub table: TableId,
     pub alias: String,
@@ -108,7 +108,7 @@ pub(crate) struct TableReference {
     pub columns: Vec<(usize, Variable)>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Reduce {
     pub input: Block,
     /// Outputs of `input`. If empty, the result has exactly one row.
@@ -116,7 +116,7 @@ pub(crate) struct Reduce {
     pub aggregates: Vec<Aggregate>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct TopK {
     pub input: Block,
     pub order: Vec<SortKey>,

@@ -375,6 +375,9 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         "SELECT r.id FROM plans p JOIN rooms r ON r.id = :id WHERE p.id = :jwt_plan",
         "SELECT (SELECT max(id) FROM rooms) FROM plans WHERE id = :jwt_plan",
         "SELECT * FROM rooms WHERE id = :id AND EXISTS (SELECT FROM plans WHERE id = :jwt_plan::int + :other)",
+        "SELECT * FROM rooms WHERE id = :id AND (:id = :jwt_room::int OR :is_admin)",
+        "SELECT * FROM rooms WHERE id = :id AND EXISTS (SELECT FROM plans WHERE id = :id AND id = coalesce(:other, :jwt_plan::int))",
+        "SELECT * FROM rooms WHERE id = ANY(:ids) AND EXISTS (SELECT FROM plans WHERE id = ANY(:ids) AND id = :jwt_plan)",
         "SELECT id FROM rooms ORDER BY id = :jwt_room DESC LIMIT 10",
         "SELECT * FROM (SELECT id, id = :jwt_room AS is_own FROM rooms ORDER BY id LIMIT 10) s WHERE id = :id",
         "SELECT r.id FROM rooms r LEFT JOIN plans p ON p.id = r.id AND p.id = :jwt_plan",
@@ -514,12 +517,21 @@ fn refuse_an_ordered_sum_of_floats() {
         ("SELECT sum(x) OVER () FROM ($sorted) s", true),
         ("SELECT sum(x) FROM (($sorted) UNION ALL SELECT 1) s", true),
         ("SELECT sum(x::numeric) FROM ($sorted) s", false),
+        ("SELECT sum(id * ($sorted LIMIT 1)) FROM issues", false),
+        ("SELECT sum(x) FROM issues, LATERAL ($sorted FETCH FIRST ROW ONLY) s", false),
         ("SELECT sum(i.id::float8) FROM ($sorted LIMIT 10) s JOIN issues i ON i.team_id = s.x", false),
     ] {
         let error =
             compile_statement(&statement.replace("$sorted", "SELECT id::float8 AS x FROM issues ORDER BY id")).err();
         assert_eq!(error.map(|message| message.contains("(x::numeric)")), is_refused.then_some(true), "{statement}");
     }
+}
+
+#[test]
+#[should_panic(expected = "E6: ")]
+fn refuse_a_sum_of_floats_over_the_elements_of_a_sorted_array() {
+    let result = compile_statement("SELECT sum(x) FROM unnest(ARRAY(SELECT id::float8 FROM issues ORDER BY id)) x");
+    assert!(result.is_err(), "E6: the order of an array is not followed");
 }
 
 #[test]

@@ -82,3 +82,16 @@ fn keep_the_identity_when_an_unread_column_or_definition_is_added() {
     let [old_query, new_query] = [&schema_sql, &extended_sql].map(|sql| compile_statement(sql, statement, 13));
     assert!(new_query.fingerprint == old_query.fingerprint && new_query.has_same_plan(&old_query));
 }
+
+#[test]
+fn keep_the_column_names_of_version_12_unless_they_change_the_rows() {
+    let schema_sql = format!(
+        "{TABLES} CREATE FUNCTION list_ids() RETURNS TABLE (issue_id bigint) LANGUAGE sql STABLE AS 'SELECT id FROM issues';"
+    );
+    let get_name = |statement, version| compile_statement(&schema_sql, statement, version).columns[0].name.clone();
+    for statement in ["SELECT list_ids() AS id", "SELECT * FROM (SELECT list_ids() AS id) s"] {
+        assert_eq!([12, 13].map(|version| get_name(statement, version)), ["issue_id", "id"], "{statement}");
+    }
+    let statement = "SELECT s.* FROM issues, LATERAL (SELECT * FROM (SELECT list_ids() AS id) f WHERE id = 1) s";
+    assert_eq!(get_name(statement, 12), "id");
+}

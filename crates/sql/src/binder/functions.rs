@@ -153,7 +153,8 @@ impl<'a> Binder<'a> {
             SelectItem::ExprWithAlias { alias, .. } => alias,
             _ => list_name_parts(name).last().expect("list_functions has read the name").clone(),
         };
-        let columns = vec![ast::TableAliasColumnDef { name: column_name.clone(), data_type: None }];
+        let column = ast::TableAliasColumnDef { name: column_name.clone(), data_type: None };
+        let columns = Vec::from_iter((self.set_column_names == super::SetColumnNames::Alias).then_some(column));
         let alias = Some(ast::TableAlias { explicit: true, name: column_name, columns, at: None });
         let (name, args) = (name.clone(), arguments.to_vec());
         let relation = TableFactor::Function { lateral: false, name, args, with_ordinality: false, alias };

@@ -119,11 +119,43 @@ pub(crate) fn bind_with_parameters(
     check_refused_syntax(tokens)?;
     run_with_syntax_stack(tokens, || {
         let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
-        let bind_in_order =
-            |clause_order| bind_syntax_tree(schema, user_types, tokens, &statement, parameters.clone(), clause_order);
-        // PostgreSQL refuses `SELECT cardinality(:ids) ... WHERE id = ANY(:ids)`, which only the other order can type.
-        bind_in_order(ClauseOrder::Postgres).or_else(|_| bind_in_order(ClauseOrder::Evaluation))
+        let bind_with_names = |set_column_names| {
+            let bind_in_order = |clause_order| {
+                bind_syntax_tree(
+                    schema,
+                    user_types,
+                    tokens,
+                    &statement,
+                    parameters.clone(),
+                    clause_order,
+                    set_column_names,
+                )
+            };
+            // PostgreSQL refuses `SELECT cardinality(:ids) ... WHERE id = ANY(:ids)`, which only the other order can type.
+            bind_in_order(ClauseOrder::Postgres).or_else(|_| bind_in_order(ClauseOrder::Evaluation))
+        };
+        let bound = bind_with_names(SetColumnNames::Alias)?;
+        if schema.cluster_version >= 13 || !schema.definitions.functions.iter().any(|it| it.returns_set) {
+            return Ok(bound);
+        }
+        // Nodes of version 12 must agree on the result's names. They are not followed where those change its rows.
+        Ok(bind_with_names(SetColumnNames::Declared).ok().filter(|it| it.has_same_rows(&bound)).unwrap_or(bound))
     })
+}
+
+/// The name of the column of `SELECT function() AS alias`, for a function that returns a `TABLE`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SetColumnNames {
+    Alias,
+    /// That of the function's signature, as at cluster version 12.
+    Declared,
+}
+
+impl BoundStatement {
+    fn has_same_rows(&self, other: &Self) -> bool {
+        (&self.block, &self.order) == (&other.block, &other.order)
+            && self.columns.iter().map(|it| it.1).eq(other.columns.iter().map(|it| it.1))
+    }
 }
 
 fn bind_syntax_tree(
@@ -133,11 +165,13 @@ fn bind_syntax_tree(
     statement: &ast::Query,
     mut parameters: Vec<VariableInfo>,
     clause_order: ClauseOrder,
+    set_column_names: SetColumnNames,
 ) -> Result<BoundStatement> {
     let cursor = Cursor::new(tokens);
     let infer_types = |parameters: &[VariableInfo], clause_order: ClauseOrder| {
         let mut binder = Binder::new(schema, user_types, parameters.to_vec(), cursor.get_location());
         binder.clause_order = clause_order;
+        binder.set_column_names = set_column_names;
         let query = binder.bind_query(statement, Scope::ROOT)?;
         binder.token_parameters = binder.list_token_parameters(&query.block);
         Ok::<_, SqlError>(binder)
@@ -163,6 +197,7 @@ fn bind_syntax_tree(
     }
     let mut binder = Binder::new(schema, user_types, parameters, cursor.get_location());
     binder.whole_rows.query_locations = query_locations;
+    binder.set_column_names = set_column_names;
     let mut query = binder.bind_query(statement, Scope::ROOT)?;
     remove_markers(&mut query.block);
     bind_block_settings(&mut query.block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
@@ -297,6 +332,7 @@ struct Binder<'a> {
     non_null_variables: VariableSet,
     /// The columns of queries that have `ORDER BY`, and those that are computed from them.
     sorted_columns: VariableSet,
+    set_column_names: SetColumnNames,
     domain_arrays: domain_arrays::DomainArrays,
     rounded_comparison_count: usize,
     empty_table_names: Vec<String>,
@@ -339,6 +375,7 @@ impl<'a> Binder<'a> {
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             sorted_columns: VariableSet::new(),
+            set_column_names: SetColumnNames::Alias,
             empty_table_names: Vec::new(),
             unqualified_table_locations: BTreeSet::new(),
             domain_arrays: domain_arrays::DomainArrays::default(),

@@ -14,7 +14,8 @@ use super::syntax::{locate_body, locate_expression, locate_query};
 use super::{Binder, attach_location, unify_types};
 use crate::error::{Result, bail};
 use crate::plan::{Scalar, SortKey, Variable};
-use crate::relation::{Block, Item, Reduce, TopK};
+use crate::relation::{Block, Item, Reduce, TopK, VariableSet};
+use crate::scalar::ScalarExt;
 
 #[derive(Default)]
 pub(super) struct BoundQuery {
@@ -53,7 +54,12 @@ impl Binder<'_> {
             binder.location = location;
             let bound = binder.bind_limit(bound, query, scope)?;
             bound.columns.iter().for_each(|column| binder.collations.make_implicit(column.variable));
-            binder.sorted_columns.extend(query.order_by.iter().flat_map(|_| list_variables(&bound.columns)));
+            let columns = VariableSet::from_iter(list_variables(&bound.columns));
+            if matches!(&bound.block.items[..], [Item::TopK(TopK { limit: Some(limit), .. })] if limit.as_integer_literal() == Some(1)) {
+                binder.sorted_columns = &binder.sorted_columns - &columns;
+            } else if query.order_by.is_some() {
+                binder.sorted_columns.extend(columns);
+            }
             binder.check_unused_common_tables(common_tables.iter().rev(), scope)?;
             binder.apply_postponed_types(postponed_count);
             Ok(bound)
