@@ -27,14 +27,12 @@ pub fn list_unrestricted_queries(
         if table_names.is_empty() || text.is_public || query.guard.is_some() || application.is_guard(query) {
             return None;
         }
-        // A client can omit every filter.
-        let statement = query
-            .shapes
-            .as_ref()
-            .map_or_else(|| bind_statement(schema, &user_types, &text.tokens), |it| it.bind_empty_shape());
-        let statement = statement.expect("the query was compiled before");
-        let table_ids =
-            Vec::from_iter(list_unrestricted_tables(&statement).into_iter().map(|reference| reference.table));
+        let statements = match &query.shapes {
+            Some(shapes) => shapes.bind_smallest_shapes(),
+            None => bind_statement(schema, &user_types, &text.tokens).map(|statement| vec![statement]),
+        };
+        let statements = statements.expect("the query was compiled before");
+        let table_ids = Vec::from_iter(statements.iter().flat_map(list_unrestricted_tables).map(|it| it.table));
         let used_ids = query.list_used_columns().into_keys().filter(|id| table_ids.contains(id));
         let mut tables = used_ids.filter_map(|id| schema.get_table(id));
         let table = tables.find(|table| table_names.contains(&table.name))?;

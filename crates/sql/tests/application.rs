@@ -378,6 +378,7 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         "SELECT * FROM rooms WHERE id = :id AND (:id = :jwt_room::int OR :is_admin)",
         "SELECT * FROM rooms WHERE id = :id AND EXISTS (SELECT FROM plans WHERE id = :id AND id = coalesce(:other, :jwt_plan::int))",
         "SELECT * FROM rooms WHERE id = ANY(:ids) AND EXISTS (SELECT FROM plans WHERE id = ANY(:ids) AND id = :jwt_plan)",
+        "-- filter: has_room = EXISTS (SELECT FROM rooms WHERE id = :value)\nSELECT id FROM plans WHERE id = :jwt_plan AND :filter",
         "SELECT id FROM rooms ORDER BY id = :jwt_room DESC LIMIT 10",
         "SELECT * FROM (SELECT id, id = :jwt_room AS is_own FROM rooms ORDER BY id LIMIT 10) s WHERE id = :id",
         "SELECT r.id FROM rooms r LEFT JOIN plans p ON p.id = r.id AND p.id = :jwt_plan",
@@ -397,6 +398,10 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         ("SELECT r.id FROM plans p, rooms r WHERE p.id = :jwt_plan AND (p.id = 0 OR r.id = p.id)", false),
         ("SELECT * FROM rooms r WHERE id = 0 OR (SELECT max(id) FROM plans WHERE id = r.id + :jwt_plan) = 1", false),
         ("SELECT * FROM rooms WHERE id = :id AND :id = ANY(:jwt_rooms::int[])", false),
+        (
+            "-- filter: has_room = EXISTS (SELECT FROM rooms WHERE id = p.id AND id > :value)\nSELECT id FROM plans p WHERE id = :jwt_plan AND :filter",
+            false,
+        ),
         ("SELECT * FROM rooms WHERE id = :id AND EXISTS (SELECT FROM plans WHERE id = :jwt_plan::int + :id)", false),
         ("SELECT r.id FROM plans p, rooms r WHERE p.id = ANY(:jwt_plans) AND p.id = :id AND r.id = :id", false),
         ("SELECT * FROM rooms r WHERE (SELECT count(*) FROM plans WHERE id = r.id + :jwt_plan) = 1", false),

@@ -125,6 +125,14 @@ impl Shapes {
         self.bind_shape(&Shape::default(), None)
     }
 
+    /// Binds the empty shape, and the shape of each single field. No field restricts the tables of another.
+    pub(crate) fn bind_smallest_shapes(&self) -> Result<Vec<BoundStatement>> {
+        let Shape { conjuncts, order } = self.template.build_complete_shape();
+        let filters = conjuncts.into_iter().map(|conjunct| Shape { conjuncts: vec![conjunct], order: Vec::new() });
+        let orders = order.into_iter().map(|key| Shape { conjuncts: Vec::new(), order: vec![key] });
+        [Shape::default()].into_iter().chain(filters).chain(orders).map(|it| self.bind_shape(&it, None)).collect()
+    }
+
     fn list_values(&self, shape: &Shape) -> Vec<(&FilterField, DataType)> {
         let mut tests = Vec::new();
         shape.conjuncts.iter().for_each(|conjunct| conjunct.collect_tests(&mut tests));
