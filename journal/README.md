@@ -1,7 +1,7 @@
 # Journal
 
 One entry per key decision, with what was tried and what failed. Start with [progress tracking](progress-tracking.md).
-[Targets](targets.md) has the current figures and the unfinished work.
+[Targets](targets.md) has the state of the bugs, the current figures and the unfinished work; [an earlier page](targets-540a432.md) has those of `540a432`.
 
 ## Progress, queries and rows
 

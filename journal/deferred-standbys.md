@@ -32,7 +32,7 @@ In those runs, the plans of the same partitions took 400 ms per second on the en
 `c2a5929` against `0a24ba4`, alternately, in release builds on a 32-core machine. Three benchmarks ran at once on 10 or 11 cores each, which was a mistake: they
 delayed each other, some runs of either build missed their commit rate, and many exceeded a timeout of 100 s. So **these figures show no gain.** No completed run had a wrong result or an unnecessary reset.
 
-| [Command](targets.md), with a shorter window | `0a24ba4` | `c2a5929` | Required |
+| [Command](targets-540a432.md), with a shorter window | `0a24ba4` | `c2a5929` | Required |
 | --- | --- | --- | --- |
 | 4, with `--warmup 12 --duration 26` | 20.8, 20.8 and 20.2 s. One run had 2.5 s before the fault | 24.5 and 29.5 s, and one timeout. **5.6 and 7.9 s before the fault** | 2 s |
 | The giant team, with `--duration 25` | 1.57 s, and two timeouts | 1.61 s with a standby share of 0.83, and two timeouts | 1 s |

@@ -63,7 +63,7 @@ views, and a tab without suspension waits as a whole. The cause was not confirme
 
 | Outside cases | Result |
 | --- | --- |
-| `run.py`, [adapted](targets.md#exact) | 120 of 120 hold |
+| `run.py`, [adapted](targets-540a432.md#exact) | 120 of 120 hold |
 | `wrong_answers.py`, unchanged | 29 of 29 |
 | `cases/run`, unchanged | 53 of 53 on 8 cores. An earlier run at `169603c`, on 3 cores that other work shared, had three timeouts: `large_transaction`, `metadata_migrations` and `many_tables_cold_start` |
 | `deployment_cases.py`, unchanged | 26 of 28. `pg_upgrade_with_slot` is the open [D4](bugs/D2-restore-beside-a-source.md). `pg_upgrade` fails in the restore of the schema, as that script predicts for 15.20 and 18.6 even without livejoin |

@@ -445,7 +445,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | E4 | fixed | [the default `sslmode` took rows from an unverified server](E4-unverified-postgres.md) |
 | E5 | fixed | [casts and parameters ignored `array_nulls = off`](E5-array-nulls.md) |
 | E8 | fixed | [three equivalences rested on samples](E8-sampled-equivalence.md) |
-| E6 | fixed | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
+| E6 | **partly fixed** | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
 | E11 | fixed | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
@@ -601,6 +601,17 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U40 | fixed | [a copy did not end beside a stream that stayed behind](U40-copy-beside-lagging-stream.md) |
 | U80 | fixed | [a source did not start if PostgreSQL streamed every transaction](U80-every-transaction-streamed.md) |
 | U38, U19 | **open** | [what an engine's memory budget still does not cover](U38-engine-without-a-disk.md) |
+| T403 | **partly fixed** | [a guard held without testing one of its keys](T403-guard-holds-without-a-key.md) |
+| T404 | fixed | [a client could satisfy a condition on a claim by itself](T404-client-satisfies-a-gate.md) |
+| T405 | fixed | [a token without an optional claim got redacted values](T405-optional-claim-removes-redaction.md) |
+| T406 | fixed | [a sum with the latest rate was refused](T406-sum-over-one-sorted-row.md) |
+| T407 | fixed | [the fix of LEAK8 stalled a rolling upgrade](T407-renamed-column-stalls-upgrade.md) |
+| T408 | **partly fixed** | [an upgraded standby source checked the queries at the next cluster version](T408-standby-checks-at-the-next-version.md) |
+| T409 | fixed | [a filter field read a table whose policies are replaced](T409-filter-reads-replaced-table.md) |
+| T501 | fixed | [a change that only a blocked check saw was forgotten](T501-blocked-check-forgets-a-change.md) |
+| T502 | fixed | [one locked definition kept every broken query from failing](T502-lock-delays-other-refusals.md) |
+| T503 | fixed | [a lock on the row type of a function stopped all queries](T503-locked-row-type.md) |
+| T504 | fixed | [renamed labels of an enum applied to earlier versions](T504-enum-labels-without-revision.md) |
 
 ## Without a number
 
