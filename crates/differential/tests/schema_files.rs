@@ -63,6 +63,8 @@ const GRAMMAR: &Grammar = &[
             "ALTER POLICY {policy} ON {table} TO {grantee}",
             "DROP POLICY {policy} ON {table}",
             "SET search_path = app, public; {statement}; RESET search_path",
+            "SET {search_path}; ALTER TABLE notes {action}; RESET {setting}; ALTER TABLE notes {action}",
+            "SET ROLE {role}; GRANT SELECT ON {table} TO {grantee}; RESET ROLE",
             "GRANT CREATE ON SCHEMA public TO staff; DROP VIEW public.titles;
              SET ROLE staff; CREATE VIEW public.titles AS SELECT id FROM public.notes; RESET ROLE;
              GRANT SELECT ON public.titles TO reader",
@@ -70,6 +72,8 @@ const GRAMMAR: &Grammar = &[
     ),
     ("role", &["reader", "reader", "staff", "guests"]),
     ("grantee", &["PUBLIC", "{role}", "{role}, {role}"]),
+    ("search_path", &["SCHEMA 'app'", "\"search_path\" TO app", "SESSION search_path = app"]),
+    ("setting", &["ALL", "search_path"]),
     ("admin", &["", "WITH ADMIN OPTION"]),
     ("add", &["ADD", "DROP"]),
     ("attribute", &["BYPASSRLS", "NOBYPASSRLS", "WITH NOSUPERUSER NOLOGIN", "SET work_mem = '1MB'", "NOINHERIT"]),
@@ -118,6 +122,63 @@ const GRAMMAR: &Grammar = &[
     ("condition", &["id % 3 = 0", "id % 5 < 3", "id % 10 > 1"]),
 ];
 
+/// A definition, and a statement before or after it that can change what its names refer to.
+const MIGRATION_GRAMMAR: &Grammar = &[
+    (
+        "file",
+        &["CREATE ROLE reader; CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE links (target integer PRIMARY KEY);
+        CREATE VIEW targets AS SELECT target FROM links; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION is_open(bigint) RETURNS boolean LANGUAGE sql AS 'SELECT $1 < 3';
+        CREATE FUNCTION list_links() RETURNS SETOF links LANGUAGE sql STABLE AS 'SELECT * FROM links';
+        {statements}; GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader;"],
+    ),
+    ("statements", &["{definitions}; {change}", "{definitions}; {change}", "{change}; {definitions}"]),
+    (
+        "definitions",
+        &[
+            "CREATE POLICY first ON notes USING ({condition}); CREATE VIEW result WITH (security_invoker) AS SELECT id FROM notes",
+            "CREATE VIEW result AS {query}",
+        ],
+    ),
+    (
+        "condition",
+        &[
+            "EXISTS (SELECT 1 FROM {source} s WHERE target = id + 10)",
+            "EXISTS (SELECT * FROM {source} s WHERE s.target = notes.id + 10)",
+            "is_open(id)",
+            "length(id::varchar) > 0",
+            "id::varchar = id::varchar",
+            "id::varchar IN (id::varchar)",
+        ],
+    ),
+    (
+        "query",
+        &[
+            "SELECT * FROM {source}",
+            "SELECT s.* FROM notes, {source} s",
+            "SELECT notes.* FROM notes, {source} s",
+            "SELECT row_to_json(s)::text FROM {source} AS s",
+            "SELECT count(*) FROM notes NATURAL JOIN {source}",
+            "SELECT count(*), max(target * 2) FROM {source}",
+        ],
+    ),
+    ("source", &["links", "public.links", "targets", "list_links()"]),
+    (
+        "change",
+        &[
+            "ALTER TABLE links ADD COLUMN {column} integer",
+            "ALTER TABLE links ADD {column} integer",
+            "CREATE OR REPLACE VIEW targets AS SELECT target, 1 AS {column} FROM links",
+            "CREATE FUNCTION {signature} LANGUAGE sql AS 'SELECT true'",
+            "CREATE FUNCTION length(varchar) RETURNS integer LANGUAGE sql AS 'SELECT 0'",
+            "CREATE FUNCTION is_equal(varchar, varchar) RETURNS boolean LANGUAGE sql AS 'SELECT false';
+             CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = is_equal)",
+        ],
+    ),
+    ("column", &["id", "secret"]),
+    ("signature", &["is_open(integer) RETURNS boolean", "is_open(integer, text) RETURNS boolean"]),
+];
+
 /// Most of them reach a table twice, under different roles.
 const QUERIES: [&str; 6] = [
     "SELECT id FROM notes",
@@ -136,7 +197,9 @@ type QueryState = (Vec<TextRow>, Arc<Query>, Arc<Query>);
 
 fn list_rows(table: &Table) -> Vec<TextRow> {
     let ids = if table.name == "notes" { 1..=8 } else { 11..=18 };
-    ids.map(|id| vec![Some(id.to_string())]).collect()
+    let build_row =
+        |id: i32| table.list_columns().enumerate().map(move |(index, _)| (index == 0).then(|| id.to_string()));
+    ids.map(|id| build_row(id).collect()).collect()
 }
 
 fn sort_rows(mut rows: Vec<TextRow>) -> Vec<TextRow> {
@@ -207,7 +270,8 @@ fn visit_schemas(mut check: impl FnMut(&mut Client, &Arc<Schema>, &str, usize)) 
             match compile_schema(&schema_sql) {
                 Ok(schema) => check(&mut client, &schema, &schema_sql, index),
                 Err(message) => {
-                    assert!(["NOINHERIT", "CASCADE", "qualify it"].iter().any(|it| message.contains(it)), "{message}");
+                    let causes = ["NOINHERIT", "CASCADE", "qualify it", "grant option"];
+                    assert!(causes.iter().any(|it| message.contains(it)), "{message}");
                     break;
                 }
             }
@@ -269,6 +333,43 @@ fn match_postgres_with_the_dump_of_a_generated_schema() {
 }
 
 #[test]
+fn bind_each_definition_where_it_is_declared_or_refuse_the_file() {
+    const MIGRATION_COUNT: u64 = 500;
+    let (server, sql, mut answer_count) = (TestPostgres::start(), "SELECT * FROM result", 0);
+    let mut client = server.connect();
+    for seed in 0..MIGRATION_COUNT {
+        let schema_sql = expand_template(MIGRATION_GRAMMAR, "{file}", &mut Random::new(seed));
+        let Some(application) = compile_schema(&schema_sql).ok().and_then(|it| compile_query(it, sql)) else {
+            continue;
+        };
+        let inserts =
+            "INSERT INTO notes SELECT generate_series(1, 8); INSERT INTO links SELECT generate_series(11, 18)";
+        client.batch_execute(&format!("BEGIN; {schema_sql} {inserts}; SET LOCAL ROLE reader")).unwrap();
+        let expected = sort_rows(query_text_rows(&mut client, sql).unwrap());
+        client.batch_execute("ROLLBACK").unwrap();
+        let Outcome::Rows(rows) = evaluate_query(&application, list_rows) else { panic!("{schema_sql}") };
+        assert_eq!(sort_rows(rows), expected, "{schema_sql}");
+        answer_count += 1;
+    }
+    assert!(answer_count * 3 > MIGRATION_COUNT * 2, "only {answer_count} answers");
+}
+
+#[test]
+fn apply_the_end_of_a_transaction_and_a_recreated_schema() {
+    let table_sql = "CREATE TABLE notes (id integer PRIMARY KEY); GRANT SELECT ON notes TO reader;";
+    for (statements, is_readable) in [
+        ("CREATE SCHEMA app; BEGIN; SET LOCAL search_path = app; COMMIT;", true),
+        ("CREATE SCHEMA app; BEGIN; SET LOCAL search_path = app; COMMIT AND CHAIN;", true),
+        ("CREATE SCHEMA app; BEGIN; SET search_path = app; SET LOCAL search_path = public; COMMIT;", false),
+        ("DROP SCHEMA public; CREATE SCHEMA public;", false),
+        ("DROP SCHEMA public; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO reader;", true),
+    ] {
+        let schema = compile_schema(&format!("CREATE ROLE reader; {statements} {table_sql}")).unwrap();
+        assert_eq!(compile_query(schema, "SELECT id FROM public.notes").is_some(), is_readable, "{statements}");
+    }
+}
+
+#[test]
 fn follow_the_inherit_option_of_a_membership() {
     let initial_sql = "CREATE ROLE reader; CREATE ROLE staff; CREATE TABLE notes (id integer PRIMARY KEY);
         GRANT SELECT ON notes TO staff;";
@@ -301,6 +402,15 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
         "CREATE POLICY second ON public.ntoes AS RESTRICTIVE USING (false)",
         "DROP FUNCTION is_open CASCADE",
         "SELECT secure_tables()",
+        "SET LOCAL search_path = app",
+        "CREATE SCHEMA AUTHORIZATION staff; SET ROLE staff; CREATE VIEW ids AS SELECT id FROM notes",
+        "SET \"role\" = staff",
+        "SET transform_null_equals = on",
+        "ALTER INDEX notes RENAME TO old_notes",
+        "CREATE CAST (integer AS text) WITH FUNCTION format_id(integer); CREATE VIEW ids AS SELECT id::text FROM notes",
+        "CREATE EVENT TRIGGER secure ON ddl_command_end EXECUTE FUNCTION secure_tables(); CREATE SCHEMA app",
+        "CREATE POLICY second ON notes TO pg_database_owner USING (true); ALTER DATABASE app OWNER TO reader",
+        "CREATE FUNCTION is_any(int[]) RETURNS boolean RETURN true; REVOKE ALL ON FUNCTION is_any(_int4) FROM PUBLIC",
         "COMMENT ON TABLE notes IS '' REVOKE ALL ON notes FROM reader",
         "\\i policies.sql",
     ] {

@@ -7,18 +7,19 @@ use livejoin_data::{
 };
 use sqlparser::tokenizer::{Location, Token};
 
+use super::bindings::{Binding, Changes, accepts_argument_count};
 use super::functions::{apply_options, read_function};
 use super::objects::{NameScope, ObjectId, ObjectKind};
 use super::privileges::Privileges;
 use super::roles::{OWNER_ROLE, PUBLIC_ROLE, Roles, read_switch};
+use super::skipped::Effect;
+use super::text::DefinitionText;
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, format_tokens, is_parsed_body, tokenize_without_whitespace};
 
-/// A definition with the objects that its unqualified names referred to when it was declared.
 struct Declared<T> {
     definition: T,
-    location: Location,
-    references: Vec<ObjectId>,
+    binding: Binding,
 }
 
 struct DeclaredPolicy {
@@ -37,6 +38,7 @@ pub(super) struct DeclaredDefinitions {
     /// The tables with row level security, and those whose policies apply to their owner too.
     secured_tables: BTreeSet<ObjectId>,
     forced_tables: BTreeSet<ObjectId>,
+    pub changes: Changes,
     pub roles: Roles,
     pub privileges: Privileges,
     /// The statements that may restrict a role and were not applied. They matter only with a subscriber role.
@@ -100,11 +102,9 @@ impl DeclaredDefinitions {
         } else if cursor.consume_any(&["create or replace function", "create function"]) {
             let function = read_function(cursor, scope.names)?;
             let id = ObjectId::new_function(&function, scope.user_types);
-            // PostgreSQL resolves the names of a string at each call.
-            let parsed_text = if is_parsed_body(&function.body) { function.body.as_str() } else { "" };
-            let references = self.list_references(parsed_text, scope);
+            let binding = self.create_binding(location, &function.body, is_parsed_body(&function.body), scope);
             self.create_object(id.clone());
-            self.functions.insert(id, Declared { definition: function, location, references });
+            self.functions.insert(id, Declared { definition: function, binding });
         } else if cursor.consume_keywords("create policy") {
             self.create_policy(cursor, scope)?;
         } else if cursor.consume_keywords("alter policy") {
@@ -173,13 +173,20 @@ impl DeclaredDefinitions {
         scope.read_object(self.privileges.list_objects(), kind, cursor)
     }
 
-    /// Returns the first relation and function that each unqualified word of `text` finds.
-    fn list_references(&self, text: &str, scope: NameScope<'_>) -> Vec<ObjectId> {
-        let words = list_words(text).into_iter().filter(|(_, is_qualified)| !is_qualified);
-        let list_objects = |(word, _): (String, bool)| {
-            [ObjectKind::Relation, ObjectKind::Function].map(|kind| self.find_visible(kind, &word, scope).cloned())
-        };
-        words.flat_map(list_objects).flatten().collect()
+    fn create_binding(&self, location: Location, text: &str, is_parsed: bool, scope: NameScope<'_>) -> Binding {
+        let text = DefinitionText::new(text);
+        let (mut objects, mut types, mut overloads) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for name in text.list_unqualified_names().into_iter().filter(|_| is_parsed) {
+            let kinds = [ObjectKind::Relation, ObjectKind::Function];
+            objects.extend(kinds.into_iter().filter_map(|kind| self.find_visible(kind, &name, scope).cloned()));
+            types.extend(scope.user_types.get(&name).map(|data_type| (name, data_type.clone())));
+        }
+        for (parts, argument_count) in text.list_calls().into_iter().filter(|_| is_parsed) {
+            let named = scope.list_named(self.functions.keys(), ObjectKind::Function, &parts).into_iter();
+            let candidates = named.filter(|id| accepts_argument_count(&self.functions[*id].definition, argument_count));
+            overloads.extend(candidates.map(|id| (parts.clone(), argument_count, id.clone())));
+        }
+        Binding { location, text, is_parsed, objects, types, overloads }
     }
 
     fn find_visible(&self, kind: ObjectKind, name: &str, scope: NameScope<'_>) -> Option<&ObjectId> {
@@ -208,7 +215,7 @@ impl DeclaredDefinitions {
         let text = format_tokens(cursor.tokens);
         let has_effect = |(word, _): &(String, bool)| match word.as_str() {
             // `pg_dump` empties the search path, and qualifies every name.
-            "set_config" => !text.contains("'search_path', '',"),
+            "set_config" => text.matches("'search_path', '',").count() != text.to_lowercase().matches(word).count(),
             _ => self.functions.keys().any(|function| function.name == *word),
         };
         match list_words(&text).into_iter().find(has_effect) {
@@ -229,11 +236,14 @@ impl DeclaredDefinitions {
         let query = format_tokens(cursor.read_until(|rest| rest.starts_with_any(&check_options)).tokens);
         cursor.consume_any(&check_options);
         self.access_errors.extend(cursor.expect_end("\";\"").err());
-        let (id, references) = (ObjectId::new_relation(&name), self.list_references(&query, scope));
+        let (id, binding) = (ObjectId::new_relation(&name), self.create_binding(location, &query, true, scope));
         let definition =
             ViewDefinition { name, column_names, query, owner: (!is_invoker).then(|| OWNER_ROLE.to_owned()) };
         self.create_object(id.clone());
-        self.views.insert(id, Declared { definition, location, references });
+        if let Some(previous) = self.views.get(&id) {
+            self.changes.replace_view(location, &previous.definition, &definition);
+        }
+        self.views.insert(id, Declared { definition, binding });
         Ok(())
     }
 
@@ -349,8 +359,8 @@ impl DeclaredDefinitions {
         let policy = Policy { name, is_restrictive, condition: String::new() };
         let mut definition = DeclaredPolicy { table, is_for_select, roles: vec![PUBLIC_ROLE.to_owned()], policy };
         definition.read_clauses(cursor, &self.roles)?;
-        let references = self.list_references(&definition.policy.condition, scope);
-        self.policies.push(Declared { definition, location, references });
+        let binding = self.create_binding(location, &definition.policy.condition, true, scope);
+        self.policies.push(Declared { definition, binding });
         Ok(())
     }
 
@@ -371,20 +381,42 @@ impl DeclaredDefinitions {
         };
         self.policies[index].definition.read_clauses(cursor, &self.roles)?;
         if cursor.has_keywords("using") {
-            let references = self.list_references(&self.policies[index].definition.policy.condition, scope);
-            (self.policies[index].references, self.policies[index].location) = (references, location);
+            let condition = &self.policies[index].definition.policy.condition;
+            self.policies[index].binding = self.create_binding(location, condition, true, scope);
         }
         Ok(())
     }
 
-    /// The binder resolves each definition under the last search path, and PostgreSQL under the one at its declaration.
-    fn check_references(&self, scope: NameScope<'_>) -> Result<()> {
-        let views = self.views.values().map(|it| (it.location, &it.references));
-        let functions = self.functions.values().map(|it| (it.location, &it.references));
-        for (location, references) in
-            views.chain(functions).chain(self.policies.iter().map(|it| (it.location, &it.references)))
+    /// Fails if a statement that is skipped, or that follows a definition, could change what that means.
+    fn check_bindings(&self, definitions: &Definitions, scope: NameScope<'_>) -> Result<()> {
+        let has_owner_policy =
+            self.policies.iter().any(|it| it.definition.roles.iter().any(|role| role == "pg_database_owner"));
+        for statement in &self.changes.skipped_statements {
+            let cause = match statement.effect {
+                Effect::Unknown => "this statement is not applied, and could change access",
+                Effect::DatabaseOwner if has_owner_policy => {
+                    "the owner of a database is not applied, and a policy is for pg_database_owner; name the role there"
+                }
+                _ => continue,
+            };
+            bail!(statement.location, "{cause}");
+        }
+        let functions = self.functions.iter().zip(&definitions.functions);
+        let functions = Vec::from_iter(functions.map(|((id, it), function)| (id, function, it.binding.location)));
+        let is_declared =
+            |name: &str| self.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema && it.name == name);
+        let views = self.views.values().map(|it| (&it.binding, None));
+        // The binder reads neither a function with a problem nor a policy for writes.
+        let bodies = self.functions.values().filter(|it| it.definition.problem.is_none()).map(|it| (&it.binding, None));
+        let policies = self.policies.iter().filter(|it| it.definition.is_for_select);
+        for (binding, table) in views.chain(bodies).chain(policies.map(|it| (&it.binding, Some(&it.definition.table))))
         {
-            for ObjectId { kind, schema_name, name, .. } in references {
+            self.changes.check_columns(binding, table, definitions)?;
+            self.changes.check_skipped_statements(binding, is_declared)?;
+            binding.check_calls(&functions, &self.changes)?;
+            binding.check_types(scope)?;
+            let location = binding.location;
+            for ObjectId { kind, schema_name, name, .. } in &binding.objects {
                 if let Some(other) = self.find_visible(*kind, name, scope).filter(|it| it.schema_name != *schema_name) {
                     bail!(
                         location,
@@ -431,7 +463,7 @@ impl DeclaredDefinitions {
             definitions.functions.push(FunctionDefinition { name, owner, ..function.clone() });
         }
         let Some(subscriber) = subscriber else { return Ok(definitions) };
-        self.access_errors.first().cloned().map_or_else(|| self.check_references(scope), Err)?;
+        self.access_errors.first().cloned().map_or_else(|| self.check_bindings(&definitions, scope), Err)?;
         // A file that neither creates the role nor mentions a privilege says nothing about privileges.
         let has_privileges =
             self.privileges.has_changes || self.roles.get_attributes(truncate_name(&subscriber.role)).is_created;

@@ -4,6 +4,7 @@
 //! keywords and skipped, so their syntax does not need a parser. A statement that changes a table in a way that is
 //! not understood is refused, and so is, with a subscriber role, one about roles, privileges, views or functions. A table or column that cannot be stored is left out, and refused only where it is used.
 
+mod bindings;
 mod definitions;
 mod evolution;
 mod functions;
@@ -11,19 +12,28 @@ mod names;
 mod objects;
 mod privileges;
 mod roles;
+mod settings;
+mod skipped;
 mod table;
+mod text;
 mod unenforced;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use livejoin_data::{Collations, DataType, Definitions, EnumType, Names, Schema, Subscriber, UnsupportedObject};
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use livejoin_data::{
+    Collations, DataType, Definitions, EnumType, Names, Schema, Subscriber, UnsupportedObject, truncate_name,
+};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Whitespace};
 
+use self::bindings::AddedColumns;
 pub(crate) use self::evolution::build_schema;
 pub use self::evolution::check_stream_count;
 use self::names::DeclaredNames;
 use self::objects::{NameScope, ObjectId, ObjectKind};
+use self::settings::Session;
+use self::skipped::{Effect, SkippedStatement};
 use self::table::{ColumnType, INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, tokenize_text};
@@ -33,15 +43,6 @@ use crate::type_name::{UserTypes, index_user_types};
 const SKIPPED_COMMANDS: &[&str] = &[
     "set", "reset", "select", "comment", "begin", "start", "commit", "end", "security label",
     "analyze", "refresh",
-];
-
-#[rustfmt::skip]
-const SKIPPED_OBJECT_KINDS: &[&str] = &[
-    "index", "unique index", "sequence", "view", "recursive view", "materialized view", "function", "procedure",
-    "routine", "aggregate", "trigger", "constraint trigger", "event trigger", "rule", "policy", "extension", "schema",
-    "database", "role", "user", "group", "publication", "subscription", "statistics", "collation", "operator", "cast",
-    "text search", "default privileges", "foreign", "server", "language", "procedural language", "tablespace",
-    "access method", "conversion", "default conversion", "transform", "trusted", "large object",
 ];
 
 const TABLE_STATEMENTS: &[&str] = &["create table", "alter table", "create policy"];
@@ -62,6 +63,7 @@ pub(crate) struct SchemaFile {
     tables: Vec<TableDefinition>,
     unsupported: Vec<(Location, UnsupportedObject)>,
     declared_names: DeclaredNames,
+    session: Session,
     definitions: definitions::DeclaredDefinitions,
     types_by_key: BTreeMap<String, DataType>,
     user_types: UserTypes,
@@ -84,7 +86,9 @@ impl SchemaFile {
 
     fn parse_with_names(text: &str, declared_names: DeclaredNames) -> Result<Self> {
         let mut file = Self { declared_names, ..Self::default() };
-        let tokens = strip_meta_commands(tokenize_text(text)?, &mut file.definitions.access_errors);
+        let tokens = tokenize_text(text)?;
+        file.definitions.changes.dump_range = find_dump_range(&tokens);
+        let tokens = strip_meta_commands(tokens, &mut file.definitions.access_errors);
         let mut cursor = Cursor::new(&tokens);
         while !cursor.is_empty() {
             let statement = read_statement(&mut cursor);
@@ -167,18 +171,14 @@ impl SchemaFile {
     }
 
     fn apply_statement(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
-        if cursor.consume_any(&[
-            "set search_path",
-            "set session search_path",
-            "set local search_path",
-            "reset search_path",
-        ]) {
-            // Skips `TO` or `=`.
-            cursor.read_token();
-            self.declared_names.set_search_path(cursor)?;
+        self.check_event_triggers(cursor);
+        self.check_user_schema(cursor);
+        if cursor.is_empty() || self.apply_definition(cursor)? {
+            Ok(())
+        } else if self.session.apply_statement(cursor, &mut self.declared_names, &mut self.definitions.access_errors)? {
             self.index_types();
             Ok(())
-        } else if cursor.is_empty() || self.apply_definition(cursor)? || cursor.consume_any(SKIPPED_COMMANDS) {
+        } else if cursor.consume_any(SKIPPED_COMMANDS) {
             Ok(())
         } else if cursor.consume_keywords("create") {
             cursor.consume_any(&["or replace", "unlogged"]);
@@ -192,7 +192,7 @@ impl SchemaFile {
             }
             Ok(())
         } else if cursor.consume_keywords("alter") {
-            skip_object(cursor)
+            self.skip_object(cursor, false)
         } else if cursor.consume_keywords("drop") {
             self.check_drop(cursor)
         } else {
@@ -212,6 +212,43 @@ impl SchemaFile {
             self.definitions.access_errors.extend(errors.into_iter().flatten());
         }
         Ok(is_applied)
+    }
+
+    /// `cursor` is after `CREATE` or `ALTER`.
+    fn skip_object(&mut self, cursor: Cursor<'_>, is_creation: bool) -> Result<()> {
+        let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
+        let (location, effect) = (cursor.get_location(), skipped::read_effect(cursor, is_creation, scope)?);
+        self.definitions.changes.skipped_statements.extend(effect.map(|effect| SkippedStatement { location, effect }));
+        Ok(())
+    }
+
+    /// Under `SET ROLE`, PostgreSQL creates and searches names in the schema of the role's name first.
+    fn check_user_schema(&mut self, statement: Cursor<'_>) {
+        let (location, role) = (statement.get_location(), self.definitions.roles.get_current_role());
+        let schema = ObjectId::new_schema(role);
+        if !self.session.omits_user_schema
+            && !statement.is_empty()
+            && !statement.starts_with_any(SKIPPED_COMMANDS)
+            && !self.definitions.changes.is_in_dump(location)
+            && self.definitions.privileges.list_objects().any(|object| *object == schema)
+        {
+            let message =
+                format!("\"$user\" in the search path is not applied to role \"{role}\"; write SET search_path");
+            self.definitions.access_errors.push(SqlError::new(location, message));
+        }
+    }
+
+    /// An event trigger can secure each new object. `pg_dump` creates one after the objects.
+    fn check_event_triggers(&mut self, statement: Cursor<'_>) {
+        let mut skipped_statements = self.definitions.changes.skipped_statements.iter();
+        if statement.starts_with_any(&["create", "alter table", "grant"])
+            && !statement.starts_with_any(&["create event trigger"])
+            && !self.definitions.changes.is_in_dump(statement.get_location())
+            && let Some(trigger) = skipped_statements.find(|it| matches!(it.effect, Effect::EventTrigger))
+        {
+            let message = "this event trigger is not run for the statements after it; move it to the end of the file";
+            self.definitions.access_errors.push(SqlError::new(trigger.location, message));
+        }
     }
 
     fn create_object(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
@@ -235,7 +272,7 @@ impl SchemaFile {
             self.index_types();
             Ok(())
         } else {
-            skip_object(cursor)
+            self.skip_object(cursor, true)
         }
     }
 
@@ -318,7 +355,13 @@ impl SchemaFile {
                 let partition_name = self.read_table_key(&mut action)?;
                 self.partition_parents.insert(partition_name, name.clone());
             } else {
+                let previous_names = self.tables[index].list_declared_names();
                 self.tables[index].apply_action(action, &self.user_types)?;
+                let names = &self.tables[index].list_declared_names() - &previous_names;
+                if let Some(relation) = relation.clone().filter(|_| !names.is_empty()) {
+                    let names = Some(names.iter().map(|name| truncate_name(name).to_owned()).collect());
+                    self.definitions.changes.added_columns.push(AddedColumns { location, relation, names });
+                }
             }
         }
         Ok(())
@@ -347,11 +390,17 @@ impl SchemaFile {
     }
 }
 
-fn skip_object(mut cursor: Cursor<'_>) -> Result<()> {
-    if !cursor.consume_any(SKIPPED_OBJECT_KINDS) {
-        return Err(cursor.create_syntax_error("TABLE, TYPE, INDEX or another kind of permanent object"));
-    }
-    Ok(())
+/// Returns the range between the first and the last comment of `pg_dump`.
+fn find_dump_range(tokens: &[TokenWithSpan]) -> Option<Range<Location>> {
+    let find_comment = |text: &str| {
+        tokens.iter().find_map(|token| match &token.token {
+            Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) => {
+                (comment.trim() == text).then_some(token.span.start)
+            }
+            _ => None,
+        })
+    };
+    Some(find_comment("PostgreSQL database dump")?..find_comment("PostgreSQL database dump complete")?)
 }
 
 /// Fails if a missing semicolon hides one of `hidden_statements` in the statement at `cursor`.

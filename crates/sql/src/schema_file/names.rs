@@ -34,19 +34,24 @@ impl DeclaredNames {
         has_changed_key.then(|| Self { stored_tables, ..Self::default() })
     }
 
-    /// Applies the list of schemas that follows `SET search_path TO`.
-    pub fn set_search_path(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
-        self.search_path.clear();
+    /// Applies the list of schemas that follows `SET search_path TO`, and returns the previous one.
+    pub fn set_search_path(&mut self, mut cursor: Cursor<'_>) -> Result<Vec<String>> {
+        let mut search_path = Vec::new();
         for mut element in cursor.read_elements() {
             match element.peek_token() {
-                Token::SingleQuotedString(name) => self.search_path.push(name.clone()),
+                Token::SingleQuotedString(name) => search_path.push(name.clone()),
                 _ if element.consume_keywords("default") => {}
-                _ => self.search_path.push(element.read_identifier()?),
+                _ => search_path.push(element.read_identifier()?),
             }
         }
-        self.search_path.retain(|name| !["", "$user", "pg_catalog", "pg_temp"].contains(&name.as_str()));
+        search_path.retain(|name| !["", "$user", "pg_catalog", "pg_temp"].contains(&name.as_str()));
+        Ok(self.replace_search_path(search_path))
+    }
+
+    pub fn replace_search_path(&mut self, search_path: Vec<String>) -> Vec<String> {
+        let previous_path = std::mem::replace(&mut self.search_path, search_path);
         self.update_visibility(|_| true);
-        Ok(())
+        previous_path
     }
 
     /// Reads the name of a new table, which has its key. A repeated declaration returns the same key.

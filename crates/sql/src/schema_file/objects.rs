@@ -110,7 +110,22 @@ impl NameScope<'_> {
             if is_spelling_unknown && !named.is_empty() {
                 bail!(location, "%TYPE is not supported here; write the type's name");
             }
+            // Only the spellings of a supported type are known.
+            let is_supported = |text: &str| parse_type_name(text, self.user_types).is_ok();
+            let may_match = |function: &&ObjectId| {
+                let mut pairs = function.parameter_types.iter().zip(&types);
+                function.parameter_types.len() == types.len()
+                    && pairs.all(|(left, right)| left == right || !is_supported(left) || !is_supported(right))
+            };
+            let is_ambiguous = named.iter().any(may_match);
             named.retain(|function| function.parameter_types == types);
+            if named.is_empty() && is_ambiguous {
+                bail!(
+                    location,
+                    "no function has the parameters ({}); spell them as CREATE FUNCTION does",
+                    types.join(", ")
+                );
+            }
         }
         Ok(named.first().copied().cloned())
     }

@@ -28,8 +28,14 @@ const OTHER_OBJECTS: &[&str] = &[
 /// `None` stands for the whole object.
 type Columns = BTreeSet<Option<String>>;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Right {
+    Privilege,
+    GrantOption,
+}
+
 /// By role.
-type Grants = BTreeMap<String, Columns>;
+type Grants = BTreeMap<(String, Right), Columns>;
 
 struct Access {
     owner: String,
@@ -40,6 +46,7 @@ struct Access {
 #[derive(Clone)]
 struct Change {
     is_grant: bool,
+    rights: &'static [Right],
     columns: Columns,
     roles: Vec<String>,
 }
@@ -60,6 +67,8 @@ pub(super) struct Privileges {
     pub has_changes: bool,
     /// Whether a role other than an owner has granted one. Its grantor is not recorded.
     has_delegated_grants: bool,
+    /// Only the initial schema `public` is usable by every role.
+    is_public_schema_dropped: bool,
 }
 
 impl Change {
@@ -76,8 +85,13 @@ impl Change {
         let preposition = if is_grant { "to" } else { "from" };
         let objects = cursor.read_until(|rest| rest.starts_with_any(&[preposition]));
         cursor.expect_keywords(preposition)?;
-        let mut change = Self { is_grant, columns: Columns::new(), roles: roles.read_roles(&mut cursor)? };
-        cursor.consume_any(if is_grant { &["with grant option"] } else { &[] });
+        let grantees = roles.read_roles(&mut cursor)?;
+        let rights: &[Right] = match is_grant && !cursor.consume_keywords("with grant option") {
+            true => &[Right::Privilege],
+            false if keeps_privileges => &[Right::GrantOption],
+            false => &[Right::Privilege, Right::GrantOption],
+        };
+        let mut change = Self { is_grant, rights, columns: Columns::new(), roles: grantees };
         if cursor.consume_keywords("granted by") {
             roles.read_role(&mut cursor)?;
         }
@@ -95,14 +109,14 @@ impl Change {
                 column.expect_end("\",\" or \")\"")?;
             }
             privilege.expect_end("\",\" or ON")?;
-            change.columns.extend(columns.into_iter().filter(|_| is_needed && !keeps_privileges));
+            change.columns.extend(columns.into_iter().filter(|_| is_needed));
         }
         Ok(Some((change, kind, objects)))
     }
 
     fn apply_to(&self, grants: &mut Grants) {
-        for role in &self.roles {
-            let granted = grants.entry(role.clone()).or_default();
+        for key in self.roles.iter().flat_map(|role| self.rights.iter().map(|right| (role.clone(), *right))) {
+            let granted = grants.entry(key).or_default();
             match self.is_grant {
                 true => granted.extend(self.columns.iter().cloned()),
                 false => granted.retain(|column| !self.columns.contains(column) && !self.columns.contains(&None)),
@@ -114,9 +128,11 @@ impl Change {
 impl Privileges {
     /// Gives the new `object` its default privileges. An existing one keeps its own, as with `OR REPLACE`.
     pub fn create_object(&mut self, object: ObjectId, owner: &str, roles: &Roles) {
-        let is_public = object.kind == ObjectKind::Function || object == ObjectId::new_schema(DEFAULT_SCHEMA_NAME);
+        let is_public = object.kind == ObjectKind::Function
+            || object == ObjectId::new_schema(DEFAULT_SCHEMA_NAME) && !self.is_public_schema_dropped;
         let initial_roles = [owner].into_iter().chain(is_public.then_some(PUBLIC_ROLE));
-        let mut grants = Grants::from_iter(initial_roles.map(|role| (role.to_owned(), [None].into())));
+        let mut grants =
+            Grants::from_iter(initial_roles.map(|role| ((role.to_owned(), Right::Privilege), [None].into())));
         // The defaults of a schema only add to those of the database.
         let mut schema_grants = Grants::new();
         for DefaultChange { creator, schema_name, kind, change } in &self.default_changes {
@@ -134,6 +150,10 @@ impl Privileges {
 
     pub fn drop_object(&mut self, object: &ObjectId) {
         self.objects.remove(object);
+        if object.kind == ObjectKind::Schema {
+            self.is_public_schema_dropped |= object.name == DEFAULT_SCHEMA_NAME;
+            self.default_changes.retain(|change| change.schema_name.as_ref() != Some(&object.name));
+        }
     }
 
     pub fn list_objects(&self) -> impl Iterator<Item = &ObjectId> {
@@ -143,8 +163,8 @@ impl Privileges {
     /// The new owner gets the privileges of the previous one.
     pub fn set_owner(&mut self, object: &ObjectId, owner: String) {
         let Some(access) = self.objects.get_mut(object) else { return };
-        let columns = access.grants.remove(&access.owner).unwrap_or_default();
-        access.grants.entry(owner.clone()).or_default().extend(columns);
+        let columns = access.grants.remove(&(access.owner.clone(), Right::Privilege)).unwrap_or_default();
+        access.grants.entry((owner.clone(), Right::Privilege)).or_default().extend(columns);
         access.owner = owner;
     }
 
@@ -157,7 +177,7 @@ impl Privileges {
     pub fn find_permitted_columns(&self, object: &ObjectId, groups: &BTreeSet<String>) -> Option<Vec<String>> {
         let is_unlimited = object.kind != ObjectKind::Function && groups.contains(READING_ROLE);
         let grants = &self.objects.get(object).filter(|_| !is_unlimited)?.grants;
-        groups.iter().filter_map(|group| grants.get(group)).flatten().cloned().collect()
+        groups.iter().filter_map(|group| grants.get(&(group.clone(), Right::Privilege))).flatten().cloned().collect()
     }
 
     /// `cursor` is at `GRANT` or `REVOKE`. `find_object` reads one element of its list of objects.
@@ -197,8 +217,24 @@ impl Privileges {
                 self.create_object(object.clone(), OWNER_ROLE, roles);
             }
             let (access, grantor) = (self.objects.get_mut(&object).expect("it was found"), roles.get_current_role());
-            self.has_delegated_grants |= is_grant && grantor != access.owner && !roles.is_file_owner(grantor);
-            self.has_changes = true;
+            let groups = roles.list_groups(grantor);
+            if !roles.is_file_owner(grantor)
+                && !roles.get_attributes(grantor).is_superuser
+                && !groups.contains(&access.owner)
+            {
+                let options = groups.into_iter().filter_map(|group| access.grants.get(&(group, Right::GrantOption)));
+                let options = Columns::from_iter(options.flatten().cloned());
+                if !is_grant || !options.contains(&None) && !options.is_superset(&change.columns) {
+                    bail!(
+                        location,
+                        "role \"{grantor}\" does not own \"{}\", so it can only GRANT, and needs the grant option; \
+                         write RESET ROLE first",
+                        object.name
+                    );
+                }
+                self.has_delegated_grants = true;
+            }
+            self.has_changes |= change.rights.contains(&Right::Privilege);
             change.apply_to(&mut access.grants);
         }
         Ok(())
@@ -219,7 +255,7 @@ impl Privileges {
         let is_grant = cursor.starts_with_any(&["grant"]);
         cursor.read_token();
         let Some((change, kind, _)) = Change::parse(cursor, is_grant, roles, find_default_kind)? else { return Ok(()) };
-        self.has_changes |= !change.columns.is_empty();
+        self.has_changes |= !change.columns.is_empty() && change.rights.contains(&Right::Privilege);
         for (creator, schema_name) in creators.iter().flat_map(|it| schema_names.iter().map(move |name| (it, name))) {
             let (creator, schema_name) = (creator.clone(), schema_name.clone());
             self.default_changes.push(DefaultChange { creator, schema_name, kind, change: change.clone() });

@@ -1,5 +1,7 @@
 //! `CREATE TABLE` and the actions of `ALTER TABLE`.
 
+use std::collections::BTreeSet;
+
 use livejoin_data::{Collations, Column, DataType};
 use sqlparser::tokenizer::{Location, Token};
 
@@ -101,6 +103,11 @@ impl TableDefinition {
             cursor.skip_list()?;
         }
         Ok(table)
+    }
+
+    pub fn list_declared_names(&self) -> BTreeSet<String> {
+        let names = self.columns.iter().map(|definition| &definition.column.name);
+        names.chain(self.unsupported_columns.iter().map(|column| &column.name)).cloned().collect()
     }
 
     /// Applies one comma-separated action of `ALTER TABLE`.

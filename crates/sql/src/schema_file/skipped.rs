@@ -1,0 +1,80 @@
+//! Decides whether a `CREATE` or `ALTER` of an object that is not read can change access.
+
+use livejoin_data::truncate_name;
+use sqlparser::tokenizer::{Location, Token};
+
+use super::objects::NameScope;
+use crate::error::Result;
+use crate::tokens::Cursor;
+use crate::type_name::read_type_name;
+
+/// A query either does not depend on one of these, or is refused when it names one.
+#[rustfmt::skip]
+const HARMLESS_KINDS: &[&str] = &[
+    "index", "unique index", "trigger", "constraint trigger", "rule", "extension", "user mapping", "publication",
+    "subscription", "statistics", "collation", "operator class", "operator family", "text search", "foreign data wrapper",
+    "server", "language", "procedural language", "tablespace", "access method", "conversion", "default conversion",
+    "transform", "trusted", "large object",
+];
+
+/// These share their names with tables or with functions.
+const NAMED_KINDS: &[&str] =
+    &["sequence", "recursive view", "materialized view", "foreign table", "aggregate", "procedure"];
+
+/// The statements about these are read elsewhere, so one that arrives here has an unknown form.
+const READ_KINDS: &[&str] =
+    &["view", "function", "routine", "policy", "schema", "role", "user", "group", "default privileges", "foreign"];
+
+/// What a skipped statement changes in PostgreSQL.
+pub(super) enum Effect {
+    /// A relation or routine of this name, which can hide another one.
+    Name(String),
+    Operator(String),
+    /// A function converts between two supported types.
+    Cast,
+    /// A role becomes a member of `pg_database_owner`.
+    DatabaseOwner,
+    /// A function runs at each later statement.
+    EventTrigger,
+    Unknown,
+}
+
+pub(super) struct SkippedStatement {
+    pub location: Location,
+    pub effect: Effect,
+}
+
+/// `cursor` is after `CREATE` or `ALTER`. Returns `None` for a harmless statement.
+pub(super) fn read_effect(mut cursor: Cursor<'_>, is_creation: bool, scope: NameScope<'_>) -> Result<Option<Effect>> {
+    let new_name = super::table::find_clause(cursor, "rename to");
+    Ok(if !is_creation && cursor.consume_any(&["index if exists", "index"]) {
+        // `ALTER INDEX` also renames a table.
+        let is_table = scope.names.names.find_table(&cursor.read_name_parts()?).is_some();
+        is_table.then_some(Effect::Unknown)
+    } else if cursor.consume_any(HARMLESS_KINDS) {
+        None
+    } else if cursor.consume_any(NAMED_KINDS) {
+        cursor.consume_keywords("if not exists");
+        let parts = new_name.or(is_creation.then_some(cursor)).and_then(|mut it| it.read_name_parts().ok());
+        parts.and_then(|parts| Some(Effect::Name(truncate_name(parts.last()?).to_owned())))
+    } else if cursor.consume_keywords("operator") {
+        let name = cursor.read_until(|rest| rest.peek_token() == &Token::LParen).tokens;
+        let symbol = name.rsplit(|it| it.token == Token::Period).next().unwrap_or_default();
+        is_creation.then(|| Effect::Operator(symbol.iter().map(|it| it.token.to_string()).collect()))
+    } else if cursor.consume_keywords("cast") {
+        let mut is_supported = || {
+            cursor.read_token();
+            read_type_name(&mut cursor, scope.user_types).is_ok()
+        };
+        // The types follow "(" and AS.
+        (is_supported() && is_supported() && !cursor.has_keywords("with inout")).then_some(Effect::Cast)
+    } else if cursor.consume_keywords("database") {
+        cursor.has_keywords("owner").then_some(Effect::DatabaseOwner)
+    } else if cursor.consume_keywords("event trigger") {
+        is_creation.then_some(Effect::EventTrigger)
+    } else if cursor.starts_with_any(READ_KINDS) {
+        Some(Effect::Unknown)
+    } else {
+        return Err(cursor.create_syntax_error("TABLE, TYPE, INDEX or another kind of permanent object"));
+    })
+}

@@ -1,0 +1,17 @@
+# T402: `schema.sql` still skipped statements that change access
+
+**Found by** an independent model that tested access rules on the simulated primary.
+
+**Symptom.** After `SET LOCAL`, `RESET ALL` or `SET SCHEMA`, another table was secured. A user-defined `=` or `length` in a policy, a recreated schema `public`, a `GRANT` without the grant option,
+a database's owner and `REVOKE` on `f(_int4)` were ignored. Each sent hidden rows.
+
+**Cause.** Every `SET`, and every kind of object that was not read, counted as harmless.
+
+**Fix.** Only listed settings and kinds of objects are skipped. Any other has an effect that refuses the file if a definition could depend on it. The search path follows transactions, grant options
+are recorded, and a signature that matches no overload is ignored only if it provably differs from each.
+
+**Still open.** `\connect` is skipped, although it resets the role and the search path. A query's own call of a built-in function ignores a user-defined overload on the simulated primary.
+
+**Test.** `schema_files.rs`: both generators, and `refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber_role`.
+
+**Cost.** With a subscriber role, a user-defined `=` refuses a file whose later definitions compare anything, whatever its operand types.
