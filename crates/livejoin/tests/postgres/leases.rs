@@ -229,8 +229,11 @@ fn start_cases(cases: Vec<Case>) -> (Vec<Fixture>, TestPostgres) {
     ];
     let server = TestPostgres::start_with_settings(&settings);
     let address = SocketAddr::from(([127, 0, 0, 1], query_integer(&mut server.connect(), "SHOW port") as u16));
-    let start_fixture = |(index, case)| Fixture::start(case, &format!("case_{index}"), address, &server);
-    let mut fixtures = map_concurrently(cases.into_iter().enumerate(), start_fixture);
+    let start_fixture =
+        |&(index, case): &(usize, Case)| Fixture::start(case, &format!("case_{index}"), address, &server);
+    // Starting all clusters at once can starve PostgreSQL beyond the connection timeout of `livejoin up`.
+    let cases = Vec::from_iter(cases.into_iter().enumerate());
+    let mut fixtures = Vec::from_iter(cases.chunks(4).flat_map(|chunk| map_concurrently(chunk, start_fixture)));
     // A slot's creation would wait until the write transactions of the other cases have expired.
     let (reloads, others): (Vec<_>, Vec<_>) = fixtures.iter_mut().partition(|it| it.case.trigger_sql == RELOAD_SQL);
     for group in [reloads, others] {
