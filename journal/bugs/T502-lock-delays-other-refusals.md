@@ -7,7 +7,8 @@
 **Cause.** One flag stood for both the migration timeout and the lock, and it applied to all refused queries.
 
 **Fix.** The flag is only the timeout. `list_broken_queries` adds the queries whose own definition is locked.
+Below cluster version 13, where the previous schema stays deployed during the lock, that schema gets the other refusals.
 
-**Test.** `fail_a_revoked_query_while_a_lock_hides_the_policy_of_another`.
+**Tests.** `fail_a_revoked_query_while_a_lock_hides_the_policy_of_another`, and its variant before the upgrade is finalized.
 
-**Cost.** None.
+**Cost.** Below cluster version 13, a failed query that is repaired during the lock serves again only after it.

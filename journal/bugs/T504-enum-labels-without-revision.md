@@ -9,6 +9,10 @@
 **Fix.** The revision includes the type's `pg_enum` rows. Domains, composite types and array types by their own name need none, since a cast to them is refused.
 Casts and operators are covered by the overloads' revision.
 
-**Test.** `apply_the_label_of_an_enum_that_only_a_policy_uses_to_no_other_version`.
+**The same mistake elsewhere.** A table's revision had only the columns with privileges of their own. An unread column that was renamed to a function's parameter, and back,
+changed the meaning of that function's body unnoticed. The revision now has all columns. A table is a dependency only if a role's privileges apply to it, so this does not cover applications without row level security.
+
+**Tests.** `apply_the_label_of_an_enum_that_only_a_policy_uses_to_no_other_version` and `notice_a_reverted_rename_of_an_unread_column_to_the_parameter_of_a_function`.
 
 **Cost.** After `ADD VALUE` or `RENAME VALUE`, the queries whose definitions name the enum wait until the source has caught up.
+With row level security, each check reads the columns of the tables twice.

@@ -5,7 +5,6 @@
         UNION ALL SELECT c.xmax, concat_ws(' ', c.oid, c.xmin) WHERE c.oid IS NOT NULL
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_rewrite WHERE c.relkind = 'v' AND ev_class = c.oid
         UNION ALL SELECT xmax, concat_ws(' ', attnum, xmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
-            AND (c.relkind = 'v' OR attacl IS NOT NULL)
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = c.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE kind = 'function' AND proname = name AND pronamespace = n.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_type WHERE kind = 'type' AND typname = name AND typnamespace = n.oid

@@ -424,3 +424,18 @@ fn apply_the_label_of_an_enum_that_only_a_policy_uses_to_no_other_version() {
     }
     history.check_results();
 }
+
+#[test]
+fn notice_a_reverted_rename_of_an_unread_column_to_the_parameter_of_a_function() {
+    let mut history = History::start("postgres", Release::Current);
+    history.commit_transaction(
+        "ALTER TABLE notes ADD unread int DEFAULT 2;
+        CREATE FUNCTION is_listed(doc_id int) RETURNS boolean LANGUAGE sql STABLE
+            AS 'SELECT EXISTS (SELECT 1 FROM notes WHERE doc_id <> 2)';
+        CREATE POLICY listed ON docs AS RESTRICTIVE USING (is_listed(id))",
+    );
+    history.wait_for_results();
+    let migration = ["ALTER TABLE notes RENAME unread TO doc_id", "ALTER TABLE notes RENAME doc_id TO unread"];
+    history.toggle_in_backlog(Recovery::Resume, &[migration, migration]);
+    history.check_results();
+}

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, create_command};
+use crate::cluster::{Cluster, Release, SMALL_CLUSTER, create_command};
 use crate::database::Database;
 use crate::definitions::{commit_mutation, create_directory, query_with_params, sort_rows, start_cluster_with};
 use crate::snapshot_races::OpenTransaction;
@@ -95,10 +95,11 @@ fn serve_every_query_after_a_restart_beside_a_lock_on_the_row_type_of_a_function
     assert_eq!([0, 1].map(|index| query_rows(&cluster, index, &version)), [["[1]"], ["[1]"]]);
 }
 
-#[test]
-fn fail_a_revoked_query_while_a_lock_hides_the_policy_of_another() {
+fn check_revocation_beside_locked_policy(release: Release) {
     let database = Database::start(SCHEMA_SQL);
-    let cluster = start_cluster_with(&database, &QUERIES, &["--primary-arg=--migration-timeout=0s"]);
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s"]].concat();
+    let cluster = Cluster::spawn_release(create_directory(&QUERIES), &database.server.get_url(), &arguments, release);
+    cluster.wait_for_manifest();
     commit_mutation(&database, &cluster, 0, "SELECT");
     let lock_holder = OpenTransaction::start(&database, "LOCK notes");
     let version = commit_mutation(&database, &cluster, 1, "GRANT auditor TO member");
@@ -109,4 +110,15 @@ fn fail_a_revoked_query_while_a_lock_hides_the_policy_of_another() {
     });
     lock_holder.commit();
     assert_eq!(query_rows(&cluster, 1, &version), ["[1]", "[2]"]);
+}
+
+#[test]
+fn fail_a_revoked_query_while_a_lock_hides_the_policy_of_another() {
+    check_revocation_beside_locked_policy(Release::Current);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn fail_a_revoked_query_beside_a_locked_policy_before_the_upgrade_is_finalized() {
+    check_revocation_beside_locked_policy(Release::Previous);
 }

@@ -302,7 +302,7 @@ impl Tables {
         add_query_waits(&mut schema, &current.application, self.list_waiting_queries());
         let broken_names = if has_same_queries { self.list_broken_queries(deployed) } else { Vec::new() };
         if !broken_names.is_empty() && !has_query_waits(&schema) {
-            let schema = self.suspend_changed_queries(deployed, &old_schema, &schema);
+            let schema = self.suspend_changed_queries(deployed, &old_schema, &schema, &broken_names);
             return (schema != old_schema).then(|| current.compile_application(schema));
         }
         let reasons = broken_names.into_iter().map(|name| (name, "a migration has changed what it reads"));
@@ -325,8 +325,14 @@ impl Tables {
     }
 
     /// Below cluster version 13, only a query that compiles can wait. Returns `old_schema`, in which the tables wait that differ
-    /// in `schema`, or whose queries are refused, have changed or wait.
-    fn suspend_changed_queries(&self, deployed: &Application, old_schema: &Schema, schema: &Schema) -> Schema {
+    /// in `schema`, or whose queries are refused, have changed or wait. A refused query that is not among `broken_names` fails.
+    fn suspend_changed_queries(
+        &self,
+        deployed: &Application,
+        old_schema: &Schema,
+        schema: &Schema,
+        broken_names: &[String],
+    ) -> Schema {
         let (application, wait_reasons) = (&self.mappings.current.application, self.list_waiting_queries());
         let has_changed = |query: &&Arc<Query>| {
             application.get_query_by_fingerprint(query.fingerprint).is_none()
@@ -338,6 +344,9 @@ impl Tables {
         let used_ids: BTreeSet<TableId> =
             deployed.list_queries().iter().flat_map(|query| query.list_used_columns().into_keys()).collect();
         let mut kept_schema = old_schema.clone();
+        let failed_queries = (application.list_refused_queries().iter())
+            .filter(|query| !broken_names.contains(&query.name) && deployed.get_query(&query.name).is_ok());
+        kept_schema.query_refusals.extend(failed_queries.map(|it| (it.name.clone(), it.cause.message.clone())));
         for table in kept_schema.tables.iter_mut().filter(|table| used_ids.contains(&table.id)) {
             let newer = schema.get_table(table.id);
             table.wait_reason = newer.and_then(|newer| newer.wait_reason.clone());
