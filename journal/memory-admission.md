@@ -44,6 +44,9 @@ pauses only the inputs above the average.
 **A window of changes per resumed input.** An import across 64 partitions then resumed with 64 windows at once, and took an engine of 512 MiB to 496 MiB. The inputs now share one window, and small
 records wait for eviction too. That case peaks at 337 MiB, and at 1,093 MiB in the previous release. Its history is then so short that its 200 pages are rebuilt about once per second.
 
+**Turns per lane alone.** A lane hydrates 32 views together, so one tenant's burst was still cancelled as a whole ([T601](bugs/T601-burst-is-cancelled-as-a-whole.md)).
+Ending some views of a lane also freed none of its capacity ([T602](bugs/T602-large-tenant-blocks-another.md), [T603](bugs/T603-unused-capacity-stays.md)).
+
 ## Results
 
 Single runs of a release build without LTO, on five cores of a busy machine, with budgets of 1 GiB.

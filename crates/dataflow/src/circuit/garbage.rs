@@ -10,7 +10,7 @@ use crate::operator::join::Join;
 use crate::operator::view_result::ViewResult;
 use crate::program::StepKind;
 
-/// A circuit is sparse once its rows have fallen by this factor.
+/// A circuit is sparse once its rows have fallen to one part in this many, or by one such part if memory is short.
 const SPARSITY_MIN: usize = 4;
 
 /// What is left to free, besides the bindings without references.
@@ -35,12 +35,13 @@ impl Circuit {
         self.bindings.get_total_row_count() > self.program.output.limits.shared_work_max
     }
 
-    /// Returns whether the operators have capacity for a slice or more, and for several times their rows.
+    /// Returns whether the operators have capacity for a slice or more, and much of it is unused.
     #[inline]
-    pub fn is_sparse(&self) -> bool {
+    pub fn is_sparse(&self, is_memory_short: bool) -> bool {
+        let part_row_count = self.peak_row_count / SPARSITY_MIN;
         self.peak_row_count > self.chunk_length
             && self.bindings.get_evaluated_row_count().max(self.bindings.get_total_row_count())
-                < self.peak_row_count / SPARSITY_MIN
+                < if is_memory_short { self.peak_row_count - part_row_count } else { part_row_count }
     }
 
     /// Must follow a rebuild. The rows that it has held only briefly, such as those that a page reads ahead, would otherwise

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Dataflow;
+use crate::collections::Slot;
 use crate::instance::Instance;
 use crate::{Tenant, ViewId};
 
@@ -19,6 +20,8 @@ pub struct ViewSize<'a> {
     pub view: ViewId,
     pub tenant: &'a Tenant,
     pub bytes: usize,
+    /// The part of `bytes` that only a rebuild of its lane frees.
+    pub operator_bytes: usize,
 }
 
 /// Returns the weight of `instance` among the readers of its inputs.
@@ -53,7 +56,8 @@ impl Dataflow {
             sizes.extend(lane.views.iter_views().map(|(view, binding, tenant)| {
                 let share = (row_counts[binding as usize] as f64 + 1.0) / total_weight;
                 let own_bytes = VIEW_BYTES + PARAMETER_COPY_COUNT * lane.get_parameters(binding).len();
-                ViewSize { view, tenant, bytes: own_bytes + (lane_bytes * share) as usize }
+                let operator_bytes = (operator_bytes as f64 * share) as usize;
+                ViewSize { view, tenant, bytes: own_bytes + (lane_bytes * share) as usize, operator_bytes }
             }));
         }
         sizes
@@ -81,9 +85,46 @@ impl Dataflow {
         self.views.len()
     }
 
-    /// Returns whether later steps free the rows of ended lanes or dropped inputs.
+    /// Returns whether later steps free the rows of ended lanes or dropped inputs, or the capacity of `request_rebuilds`.
     pub fn has_garbage(&self) -> bool {
-        !self.discarded_circuits.is_empty() || self.inputs.has_discarded_rows()
+        !self.discarded_circuits.is_empty()
+            || self.inputs.has_discarded_rows()
+            || self
+                .iter_rebuilt_instances()
+                .any(|(it, _)| it.is_rebuilding() || it.needs_rebuild() || it.circuit.has_garbage())
+    }
+
+    /// Rebuilds each lane whose operators leave a quarter of their capacity unused, and at least `unused_bytes_min`. A lane with
+    /// unfinished views waits for them. Visits every lane.
+    pub fn request_rebuilds(&mut self, unused_bytes_min: usize) {
+        self.rebuilt_instances.clear();
+        for (slot, instance) in self.instances.iter_mut().filter(|(_, it)| it.evaluation.is_none()) {
+            if !instance.is_rebuilding() {
+                let row_count = instance.circuit.bindings.get_total_row_count();
+                let unused_bytes = instance.circuit.get_peak_row_count().saturating_sub(row_count) * OPERATOR_ROW_BYTES;
+                // The rows of the views that have just ended are still counted.
+                let is_requested = instance.circuit.has_garbage() && instance.circuit.is_large()
+                    || unused_bytes >= unused_bytes_min && instance.circuit.is_sparse(true);
+                instance.usage.rebuilt_row_count = is_requested.then_some(row_count);
+            }
+            if instance.usage.rebuilt_row_count.is_some() {
+                self.rebuilt_instances.push(slot);
+                self.scheduler.set_ready(slot as Slot);
+            }
+        }
+    }
+
+    /// Returns the estimated memory that the running rebuilds of `request_rebuilds` have freed, and will take again.
+    pub fn estimate_rebuild_bytes(&self) -> usize {
+        let rebuilds = self.iter_rebuilt_instances().filter(|(instance, _)| instance.is_rebuilding());
+        let row_counts = rebuilds.map(|(it, count)| count.saturating_sub(it.circuit.bindings.get_total_row_count()));
+        row_counts.sum::<usize>() * OPERATOR_ROW_BYTES
+    }
+
+    /// Yields each instance with its `Usage::rebuilt_row_count`.
+    fn iter_rebuilt_instances(&self) -> impl Iterator<Item = (&Instance, usize)> {
+        let instances = self.rebuilt_instances.iter().filter_map(|slot| self.instances.get(*slot));
+        instances.filter_map(|instance| Some((instance, instance.usage.rebuilt_row_count?)))
     }
 
     /// The rows of small views are left out, since the reads of the views that replace them start enough sweeps.

@@ -96,6 +96,8 @@ pub struct Dataflow {
     hydrations: Hydrations,
     /// The rows of the large instances whose views have ended. It never decreases.
     released_row_count: usize,
+    /// The instances of the last `request_rebuilds`. May list a slot that is free or reused.
+    rebuilt_instances: Vec<usize>,
     work_sampler: WorkSampler,
     paused_instance: Option<Slot>,
     /// The large circuits of removed instances, which later steps free.
@@ -120,6 +122,7 @@ impl Dataflow {
             evictor: Evictor::default(),
             hydrations: Hydrations::default(),
             released_row_count: 0,
+            rebuilt_instances: Vec::new(),
             work_sampler: WorkSampler::default(),
             paused_instance: None,
             discarded_circuits: Vec::new(),

@@ -170,6 +170,27 @@ impl Instance {
         self.circuit.collect_small_garbage(resources);
     }
 
+    /// Discards the state of the unfinished `views`, which start again one at a time after `running_binding`. Returns their new
+    /// bindings.
+    pub fn defer_views(
+        &mut self,
+        running_binding: Slot,
+        views: &[(ViewId, Slot)],
+        resources: &mut Resources,
+    ) -> Vec<Slot> {
+        let restart_view = |&(id, binding): &(ViewId, Slot)| {
+            let (parameters, is_standby) = (self.get_parameters(binding).to_vec(), self.views.is_standby(binding));
+            let tenant = self.views.get_view_tenant(binding).expect("an unfinished view exists").clone();
+            self.remove_views([binding], resources);
+            let binding = self.add_view(id, &parameters, &tenant, resources);
+            self.views.set_standby(binding, is_standby);
+            binding
+        };
+        let bindings = Vec::from_iter(views.iter().map(restart_view));
+        self.views.defer_views(running_binding, &bindings);
+        bindings
+    }
+
     /// Returns the circuit, which frees the results of the views with its own rows.
     pub fn into_discarded_circuit(mut self) -> Circuit {
         for binding in 0..self.views.get_binding_end() {
@@ -180,10 +201,16 @@ impl Instance {
         self.circuit
     }
 
-    /// Returns whether the operators have capacity for several times their rows, and freeing it is worth one evaluation.
+    /// Returns whether freeing the unused capacity of the operators is worth one evaluation.
     #[inline]
     pub fn needs_rebuild(&self) -> bool {
-        self.circuit.is_sparse() && !self.views.needs_hydration() && self.is_rebuild_cheap()
+        self.circuit.is_sparse(self.usage.rebuilt_row_count.is_some())
+            && !self.views.needs_hydration()
+            && self.is_rebuild_cheap()
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.progress.running_task.is_some_and(|task| task.kind == TaskKind::Rebuild)
     }
 
     /// Returns whether views with a result wait for a hydration task, which therefore runs even while it is paused.
@@ -252,7 +279,8 @@ impl Instance {
     /// Processes complete records and hydrates views, and subtracts the work from the runner's fuel.
     pub fn run(&mut self, runner: &mut Runner<'_, '_>, frontiers: &impl Frontiers<InputId>) -> Outcome {
         if self.usage.is_hydration_paused && !self.views.has_live_views() {
-            return Outcome::Idle;
+            let is_freed = self.circuit.free_garbage(runner.resources, &mut runner.fuel);
+            return if is_freed { Outcome::Idle } else { Outcome::OutOfFuel };
         }
         self.start_catch_up(frontiers);
         let standby_version = self.find_standby_version(runner.resources);
@@ -338,7 +366,9 @@ impl Instance {
         self.circuit.release_queues(runner.resources);
         if task.kind == TaskKind::Rebuild {
             self.circuit.reset_peak_row_count();
+            self.usage.rebuilt_row_count = None;
         }
+        self.usage.is_hydration_cancelled &= hydrated_count == 0;
         let work = self.circuit.get_task_work();
         match task.kind {
             TaskKind::Record => self.costs.add_replay_work(work),
@@ -386,7 +416,8 @@ impl Instance {
             lowest_frontier: self.find_lowest_frontier(frontiers),
             standby_version: self.find_standby_version(resources),
         };
-        let mut task = self.progress.choose_task(needs_hydration, bounds)?;
+        let is_rebuild_urgent = self.usage.rebuilt_row_count.is_some() && self.needs_rebuild();
+        let mut task = self.progress.choose_task(needs_hydration, is_rebuild_urgent, bounds)?;
         let mut update_count = self.select_updates(task, resources);
         if task.kind == TaskKind::Record
             && (task.version <= resources.overdue_version
@@ -413,7 +444,12 @@ impl Instance {
             }
             TaskKind::Record => {}
             TaskKind::Hydration => self.start_hydration(),
-            TaskKind::Skip | TaskKind::Rebuild => self.next_restarted_binding = Some(0),
+            TaskKind::Skip => self.next_restarted_binding = Some(0),
+            TaskKind::Rebuild => {
+                self.next_restarted_binding = Some(0);
+                let row_count = self.circuit.bindings.get_total_row_count();
+                self.usage.rebuilt_row_count = self.usage.rebuilt_row_count.and(Some(row_count));
+            }
         }
         Ok(task)
     }

@@ -103,14 +103,20 @@ impl Progress {
         self.limit_to_completed(frontier) < frontier
     }
 
-    /// Returns the next record or hydration, or why none can start. If neither is left, returns a rebuild.
+    /// Returns the next record or hydration, or why none can start. If neither is left, returns a rebuild, and
+    /// also before a record if `is_rebuild_urgent`.
     #[inline]
-    pub fn choose_task(&self, needs_hydration: bool, bounds: InputBounds) -> Result<Task, Outcome> {
+    pub fn choose_task(
+        &self,
+        needs_hydration: bool,
+        is_rebuild_urgent: bool,
+        bounds: InputBounds,
+    ) -> Result<Task, Outcome> {
         let InputBounds { oldest_version, lowest_frontier, standby_version } = bounds;
         let frontier = lowest_frontier.map_or(Version::INITIAL, |(frontier, _)| frontier);
         let record_version = self.next_record.map(|record| record.version);
         let readable_version = Some(self.limit_to_completed(frontier)).filter(|&version| version >= oldest_version);
-        if record_version.is_none() && !needs_hydration {
+        if (record_version.is_none() || is_rebuild_urgent && readable_version.is_some()) && !needs_hydration {
             let version = readable_version.ok_or(Outcome::Idle)?;
             return Ok(Task { kind: TaskKind::Rebuild, version, gap_start: None });
         }

@@ -19,4 +19,8 @@ pub(crate) struct Usage {
     /// Whether `Dataflow::list_hydrations` has it.
     pub is_hydration_listed: bool,
     pub is_hydration_paused: bool,
+    /// Whether a hydration has been cancelled since one last finished a view.
+    pub is_hydration_cancelled: bool,
+    /// From `Dataflow::request_rebuilds` until the end of that rebuild: the rows that the operators will then hold.
+    pub rebuilt_row_count: Option<usize>,
 }

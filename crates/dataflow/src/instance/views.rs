@@ -35,6 +35,7 @@ struct UnfinishedView {
     binding: Slot,
     /// Its output in the tasks that left it suspended.
     changes: Vec<RowChange>,
+    was_deferred: bool,
 }
 
 /// A tenant's part of the metered work of an instance.
@@ -60,6 +61,8 @@ pub(crate) struct Views {
     standby_count: usize,
     /// May list a binding whose view has ended.
     queued: VecDeque<Slot>,
+    /// The queued views that a split has taken out of the batch. They start one at a time.
+    deferred: VecDeque<Slot>,
     /// Exactly the hydrating and suspended views.
     unfinished: Vec<UnfinishedView>,
     /// If present, every view belongs to this tenant.
@@ -116,17 +119,41 @@ impl Views {
         views.filter_map(|(view, binding)| view.as_ref().map(|view| (view.id, binding, &view.tenant)))
     }
 
-    pub(super) fn get_unfinished_count(&self) -> usize {
+    /// Yields the deferred views.
+    pub fn iter_deferred_views(&self) -> impl Iterator<Item = ViewId> {
+        self.deferred.iter().filter_map(|binding| Some(self.get_view(*binding)?.id))
+    }
+
+    pub fn get_unfinished_count(&self) -> usize {
         self.unfinished.len()
     }
 
     pub(super) fn needs_hydration(&self) -> bool {
-        !self.queued.is_empty() || self.has_unfinished_views()
+        !self.queued.is_empty() || !self.deferred.is_empty() || self.has_unfinished_views()
     }
 
     /// Returns whether the next hydration would start a queued view.
     pub(super) fn can_start_view(&self) -> bool {
-        !self.queued.is_empty() && self.unfinished.len() < HYDRATION_BATCH_LENGTH
+        self.can_start_deferred_view() || (!self.queued.is_empty() && self.has_batch_capacity())
+    }
+
+    fn can_start_deferred_view(&self) -> bool {
+        !self.deferred.is_empty() && !self.unfinished.iter().any(|view| view.was_deferred)
+    }
+
+    fn has_batch_capacity(&self) -> bool {
+        self.unfinished.len() + self.deferred.len() < HYDRATION_BATCH_LENGTH
+    }
+
+    /// Makes the queued `bindings` start one at a time, after the unfinished view `running_binding`.
+    pub(super) fn defer_views(&mut self, running_binding: Slot, bindings: &[Slot]) {
+        self.queued.retain(|binding| !bindings.contains(binding));
+        self.deferred.extend(bindings);
+        self.unfinished.iter_mut().for_each(|view| view.was_deferred = view.binding == running_binding);
+    }
+
+    pub(super) fn is_standby(&self, binding: Slot) -> bool {
+        self.get_view(binding).is_some_and(|view| view.is_standby)
     }
 
     /// Returns an exclusive upper bound on the bindings.
@@ -223,17 +250,19 @@ impl Views {
         self.standby_count -= usize::from(view.is_standby);
         self.live_count -= usize::from(view.state == ViewState::Live);
         self.unfinished.retain(|unfinished| unfinished.binding != binding);
+        self.deferred.retain(|deferred| *deferred != binding);
         view
     }
 
     /// Fills the batch of unfinished views from the queue, and visits the bindings that it adds.
     pub(super) fn start_hydration(&mut self, mut visit: impl FnMut(Slot)) {
-        while self.unfinished.len() < HYDRATION_BATCH_LENGTH
-            && let Some(binding) = self.queued.pop_front()
-        {
+        while self.can_start_view() {
+            let was_deferred = self.can_start_deferred_view();
+            let queue = if was_deferred { &mut self.deferred } else { &mut self.queued };
+            let binding = queue.pop_front().expect("a view can start");
             if let Some(view) = self.get_view_mut(binding).filter(|view| view.state == ViewState::Queued) {
                 view.state = ViewState::Hydrating;
-                self.unfinished.push(UnfinishedView { binding, changes: Vec::new() });
+                self.unfinished.push(UnfinishedView { binding, changes: Vec::new(), was_deferred });
                 visit(binding);
             }
         }

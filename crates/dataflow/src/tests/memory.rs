@@ -1,12 +1,13 @@
 //! The memory of hydrations and of ended views.
 
 use super::fixture::{Fixture, Residence};
-use super::properties::set_hydration_states;
+use super::properties::{set_hydration_states, split_hydrations};
 use crate::{HydrationState, ViewId};
 
 const LARGE_ROW_COUNT: usize = 2000;
 const JOIN: &str =
     "SELECT i.id, u.id FROM issues i LEFT JOIN users u ON u.id = i.assignee_id WHERE i.project_id = :project";
+const USER_JOIN: &str = "SELECT i.id, u.id FROM issues i LEFT JOIN users u ON u.id = i.assignee_id AND u.id <> :user WHERE i.team_id = :team AND i.project_id = 1";
 
 /// Project 1 is large, and project 2 has one issue.
 fn create_fixture(sql: &str) -> Fixture {
@@ -70,6 +71,70 @@ fn cancel_a_hydration_without_the_live_views_of_its_lane() {
     fixture.subscriptions.remove(&large_view);
     fixture.commit("delete users 7");
     assert_eq!(fixture.format_result(small_view), "0 NULL");
+}
+
+/// Returns four equal views of the large project, whose hydration has just been split.
+fn split_equal_views() -> (Fixture, [ViewId; 4]) {
+    let mut fixture = create_fixture(USER_JOIN);
+    // This reads the rows from the store.
+    fixture.subscribe("main", "team=1 user=0");
+    let views =
+        [1, 2, 3, 4].map(|user| fixture.create_view("main", |name| if name == "user" { user } else { 1 }.to_string()));
+    while fixture.dataflow.estimate_view_sizes().iter().any(|size| size.operator_bytes < 100 * LARGE_ROW_COUNT) {
+        assert!(fixture.step(100));
+    }
+    assert_eq!(count_unfinished_views(&fixture), views.len());
+    split_hydrations(&mut fixture);
+    (fixture, views)
+}
+
+fn count_unfinished_views(Fixture { dataflow, .. }: &Fixture) -> usize {
+    dataflow.list_hydrations().iter().map(|hydration| dataflow.iter_unfinished_views(hydration.id).count()).sum()
+}
+
+#[test]
+fn hydrate_the_large_views_of_a_split_hydration_one_at_a_time() {
+    let (mut fixture, views) = split_equal_views();
+    while fixture.step(100) {
+        assert!(count_unfinished_views(&fixture) <= 1);
+    }
+    fixture.commit("delete issues 1");
+    for view in views {
+        assert_eq!(fixture.dataflow.get_empty_delta(view).row_count as usize, LARGE_ROW_COUNT - 1);
+    }
+}
+
+#[test]
+fn end_the_deferred_views_with_the_second_cancelled_hydration() {
+    let (mut fixture, views) = split_equal_views();
+    for expected_count in [1, views.len() - 1] {
+        while fixture.dataflow.list_hydrations().is_empty() {
+            assert!(fixture.step(100));
+        }
+        let ended_views = fixture.dataflow.cancel_hydration(fixture.dataflow.list_hydrations()[0].id);
+        assert_eq!(ended_views.len(), expected_count);
+        ended_views.iter().for_each(|view| _ = fixture.subscriptions.remove(view));
+    }
+    assert_eq!(fixture.dataflow.get_view_count(), 1);
+}
+
+#[test]
+fn free_the_capacity_of_a_third_of_a_lane_on_request() {
+    let mut fixture = create_fixture(USER_JOIN);
+    let views = [1, 2, 3].map(|user| fixture.subscribe("main", &format!("team=1 user={user}")));
+    let row_capacity = fixture.dataflow.get_statistics().row_capacity;
+    fixture.drop_view(views[0]);
+    fixture.run_until_idle();
+    assert_eq!(fixture.dataflow.get_statistics().row_capacity, row_capacity);
+
+    fixture.dataflow.request_rebuilds(0);
+    assert!(fixture.dataflow.has_garbage());
+    let mut rebuild_bytes_max = 0;
+    while fixture.step(100) {
+        rebuild_bytes_max = rebuild_bytes_max.max(fixture.dataflow.estimate_rebuild_bytes());
+    }
+    assert!(rebuild_bytes_max > 0 && !fixture.dataflow.has_garbage());
+    assert!(fixture.dataflow.get_statistics().row_capacity < row_capacity * 3 / 4);
 }
 
 #[test]

@@ -78,6 +78,10 @@ pub(super) fn set_hydration_states(Fixture { dataflow, .. }: &mut Fixture, state
     dataflow.list_hydrations().iter().for_each(|hydration| dataflow.set_hydration_state(hydration.id, state));
 }
 
+pub(super) fn split_hydrations(Fixture { dataflow, .. }: &mut Fixture) {
+    dataflow.list_hydrations().iter().for_each(|hydration| dataflow.split_hydration(hydration.id, 0));
+}
+
 fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
     let view = fixture.subscriptions.keys().copied().choose(rng);
     let input = fixture.delivered_records.keys().copied().choose(rng);
@@ -97,6 +101,8 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
             set_hydration_states(fixture, HydrationState::Paused);
             fixture.step(rng.random_range(1..60));
             set_hydration_states(fixture, HydrationState::Started);
+            split_hydrations(fixture);
+            fixture.dataflow.request_rebuilds(0);
         }
         (72..78, ..) => fixture.run_until_idle(),
         (78..82, Some(view), _) => fixture.drop_view(view),

@@ -40,9 +40,12 @@ impl MemoryGate {
         self.demotion_ends.insert(tenant, now + DEMOTION_DURATION);
     }
 
+    pub fn get_priority_max(&self, tenant: &Tenant, now: Instant) -> Priority {
+        if self.demotion_ends.get(tenant).is_some_and(|end| now < *end) { Priority::Cache } else { Priority::Update }
+    }
+
     pub(super) fn get_priority(&self, fetch: &PendingFetch, now: Instant) -> Priority {
-        let is_demoted = self.demotion_ends.get(&fetch.tenant).is_some_and(|end| now < *end);
-        get_fetch_priority(&fetch.request).min(if is_demoted { Priority::Cache } else { Priority::Update })
+        get_fetch_priority(&fetch.request).min(self.get_priority_max(&fetch.tenant, now))
     }
 
     /// Decides for a fetch that finds no room, and counts its refusal.

@@ -1,7 +1,7 @@
 //! Keeps an engine within its memory pool: admitted work finishes, and other work is refused in time.
 //!
 //! No update and no answer of the store waits for memory, so nothing can deadlock. Instead the engine takes memory back, in
-//! this order: cached rows, closed views and standbys; then [hydrations]; and last the live views of the [largest tenants].
+//! this order: cached rows, closed views, unused capacity and standbys; then [hydrations]; and last the live views of the [largest tenants].
 //! Work is refused, or a view ended, only after a [`Reclamation`] has freed all that no client needs, or once that is too late.
 //!
 //! [largest tenants]: tenants
@@ -77,12 +77,15 @@ impl Engine {
         let version = reader.get_committed_frontier().get_complete_version();
         let context =
             &mut MemoryContext { pool, replica, gateways, version, is_reclaimed, has_ended_views: false, now };
-        let needs_memory = memory.hydrations.limit_hydrations(context) | memory.tenants.limit_tenants(context, fetches);
+        let mut needs_memory = memory.hydrations.limit_hydrations(context, fetches);
+        let blocked_tenants = memory.hydrations.list_blocked_tenants(context);
+        needs_memory |= memory.tenants.limit_tenants(context, fetches, &blocked_tenants);
+        memory.hydrations.refuse_blocked_hydrations(context);
         if context.has_ended_views || !needs_memory {
             memory.reclamation.cancel();
         }
         if needs_memory {
-            memory.reclamation.ensure_started(replica, now);
+            memory.reclamation.ensure_started(replica, pool, now);
         }
         let is_short = needs_memory || memory.hydrations.has_paused_hydrations() || !pool.has_room(Priority::Cache);
         memory.review_due_at = is_short.then_some(now + REVIEW_INTERVAL);

@@ -2,11 +2,17 @@
 
 use std::time::{Duration, Instant};
 
+use livejoin_cluster::MemoryPool;
+
 use crate::bases::{Bases, FULL_EVICTION_SWEEP_COUNT};
 use crate::replica::EngineReplica;
 
 /// By then the standbys and the closed views have started to end.
 const DURATION_MIN: Duration = Duration::from_millis(500);
+/// A lane is rebuilt only if that frees one part in this many of the pool.
+const REBUILD_BYTES_DIVISOR: usize = 2048;
+/// Views keep closing during a long reclamation, so it looks for such lanes this often.
+const REBUILD_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Reclamation {
@@ -14,6 +20,7 @@ pub(crate) struct Reclamation {
     started_at: Option<Instant>,
     /// The value of `Bases::get_sweep_count` at which every row that no view needs has been evicted.
     final_sweep_count: u64,
+    rebuilds_requested_at: Option<Instant>,
 }
 
 impl Reclamation {
@@ -22,10 +29,18 @@ impl Reclamation {
         self.started_at = None;
     }
 
-    pub(super) fn ensure_started(&mut self, replica: &mut EngineReplica, now: Instant) {
-        let is_started = self.started_at.is_some();
-        self.started_at.get_or_insert(now);
-        if let Some(bases) = replica.bases.as_mut().filter(|_| !is_started) {
+    pub(super) fn ensure_started(&mut self, replica: &mut EngineReplica, pool: &MemoryPool, now: Instant) {
+        if self.started_at.is_none()
+            || self.rebuilds_requested_at.is_none_or(|time| time + REBUILD_REQUEST_INTERVAL <= now)
+        {
+            self.rebuilds_requested_at = Some(now);
+            replica.dataflow.request_rebuilds(pool.get_capacity_bytes() / REBUILD_BYTES_DIVISOR);
+        }
+        if self.started_at.is_some() {
+            return;
+        }
+        self.started_at = Some(now);
+        if let Some(bases) = replica.bases.as_mut() {
             self.final_sweep_count = bases.get_sweep_count() + FULL_EVICTION_SWEEP_COUNT;
             bases.expedite_sweeps(self.final_sweep_count);
         }

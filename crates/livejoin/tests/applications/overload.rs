@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::create_source;
 use crate::memory::read_status_mib;
-use crate::support::{Cluster, TIMEOUT, build_insert, create_token};
+use crate::support::{Cluster, TIMEOUT, build_insert, create_http_client, create_token};
 
 /// Its pool has 40% of it, so the two engines have room for the views of about 30 teams.
 const BUDGET_MIB: usize = 256;
@@ -138,6 +138,19 @@ fn check_engines(cluster: &Cluster, expected_engines: &BTreeMap<String, u64>) {
     }
 }
 
+/// Returns whether an engine leaves the changes of a bulk write in the log, because they exceed what it can apply.
+async fn has_paused_inputs(cluster: &Cluster) -> bool {
+    let manifest = cluster.supervisor.read_manifest();
+    for node in manifest["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "engine") {
+        let url = format!("{}/metrics", node["http_url"].as_str().unwrap());
+        let metrics = create_http_client().get(url).send().await.unwrap().text().await.unwrap();
+        if metrics.lines().find_map(|line| line.strip_prefix("livejoin_engine_paused_inputs ")).unwrap() != "0" {
+            return true;
+        }
+    }
+    false
+}
+
 /// Kills all nodes of `role`, and returns their new processes.
 async fn restart_nodes(cluster: &Cluster, role: &str) -> BTreeMap<String, u64> {
     let previous = list_processes(cluster, role);
@@ -212,8 +225,16 @@ async fn answer_every_request_at_a_full_pool_and_recover_afterwards() {
     for tab in &mut tabs {
         tab.wait_for_state(deadline, |state| state.rows == expected_rows).await;
     }
-    // The import overloads its own input until the engine has written all its rows, which takes as long as the CPU needs.
-    page.wait_for_state(deadline + TIMEOUT, |state| state.rows == Some(json!([[event_count - 1]]))).await;
+    // The log acknowledges an import before the engines apply it. Its input is overloaded for as long as they pause it.
+    let mut page_deadline = deadline;
+    while page.state.borrow().rows != Some(json!([[event_count - 1]])) {
+        if has_paused_inputs(&cluster).await {
+            page_deadline = Instant::now() + RECOVERY_TIMEOUT;
+            assert!(page_deadline < deadline + TIMEOUT, "the import has not been applied");
+        }
+        assert!(Instant::now() < page_deadline, "the page is stale after the import: {:?}", *page.state.borrow());
+        sleep(Duration::from_millis(100)).await;
+    }
     check_engines(&cluster, &engines);
 }
 
@@ -251,6 +272,41 @@ SELECT count(*), sum(length(body)) FROM issues WHERE team_id = :jwt_team_id AND 
     let request = json!({"query": "project_totals", "params": {"project_id": 0}});
     while let answer = cluster.run_query(json!({"team_id": 1}), request.clone()).await
         && !answer.contains("[[0,null]]")
+    {
+        assert!(Instant::now() < deadline, "another tenant is still refused: {answer}");
+    }
+}
+
+/// Each user's view has its own operator state, and all views of a team share one lane.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answer_a_burst_of_one_tenant_and_then_admit_another() {
+    const USER_COUNT: usize = 32;
+    const ISSUE_COUNT: usize = 20_000;
+    let queries = "
+-- name: most_active_issues
+SELECT i.id, count(e.id) FROM issues i LEFT JOIN events e ON e.team_id = i.team_id AND e.id = i.id AND e.rank <> :user_id
+WHERE i.team_id = :jwt_team_id GROUP BY i.id ORDER BY count(e.id) DESC, i.id LIMIT 1;";
+    let arguments = ["--engines=1".to_owned(), format!("--engine-arg=--memory-bytes-max={BUDGET_MIB}MiB")];
+    let cluster =
+        Cluster::start_with_arguments(TempDir::new().unwrap(), &create_application(queries), &arguments).await;
+    for team_id in 0..2 {
+        let ids = (team_id * ISSUE_COUNT..).take(ISSUE_COUNT);
+        let issues = ids.clone().map(|id| format!(r#"[{id},{team_id},""]"#));
+        load_rows(&cluster, "issues", &["id", "team_id", "body"], issues).await;
+        let events = ids.map(|id| format!("[{id},{team_id},0,-1]"));
+        load_rows(&cluster, "events", &["id", "team_id", "day", "rank"], events).await;
+    }
+    let version = cluster.commit_operations([]).await;
+    let mut client = cluster.connect_client(json!({"team_id": 0, "sub": "0"}));
+    (0..USER_COUNT).for_each(|id| _ = client.subscribe("most_active_issues", json!({"user_id": id})));
+    client.receive_through(version).await;
+    let result_count = client.histories.values().filter(|history| history.get_error_code().is_none()).count();
+    assert!((4..USER_COUNT).contains(&result_count), "{result_count} views have had room");
+
+    let deadline = Instant::now() + ANSWER_TIMEOUT;
+    let request = json!({"query": "most_active_issues", "params": {"user_id": 0}});
+    while let answer = cluster.run_query(json!({"team_id": 1}), request.clone()).await
+        && !answer.contains(&format!("[[{ISSUE_COUNT},1]]"))
     {
         assert!(Instant::now() < deadline, "another tenant is still refused: {answer}");
     }

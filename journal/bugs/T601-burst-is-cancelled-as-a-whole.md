@@ -1,0 +1,15 @@
+# T601: a burst of one tenant's large views was cancelled as a whole, at each retry
+
+**Found by** an independent model that tested the new memory admission. It was a regression of that change.
+
+**Symptom.** 64 users of one team opened a view of 15 MiB each, on an engine with room for 33. After 60 s one had a result.
+
+**Cause.** Turns were per lane, but a lane hydrates 32 views together, and they finish together. A cancellation ended every view of about the largest size.
+
+**Fix.** While hydrations need turns, the engine splits each large one: its largest view continues, and the other large ones lose their state and start again one at a time. New
+small views still start beside them. A cancellation ends the running view, and the second one in a row also the deferred views, so they are not refused one by one.
+
+**Tests.** `hydrate_the_large_views_of_a_split_hydration_one_at_a_time` and `end_the_deferred_views_with_the_second_cancelled_hydration` in `crates/dataflow`, whose seeded schedules
+split hydrations too, and `answer_a_burst_of_one_tenant_and_then_admit_another` in `crates/livejoin/tests/applications/overload.rs`.
+
+**Cost.** A split discards up to a third of the free bytes' worth of work. The 5 s of a refusal start only when the views before it in its lane have finished.
