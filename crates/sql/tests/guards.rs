@@ -496,6 +496,15 @@ fn refuse_a_guard_that_can_hold_without_testing_a_key() {
             TWO_TABLES,
             true,
         ),
+        ("$ANY(ARRAY[:a::int, :b::int])) AND :a <> :b", TWO_TABLES, true),
+        ("$:a) AND :b::int IS NOT NULL", TWO_TABLES, true),
+        ("NOT (NOT $:a) AND NOT $:b))", TWO_TABLES, true),
+        ("ARRAY[:a::int, :b::int] && :jwt_projects::int[]", TWO_TABLES, true),
+        ("ARRAY[:a::int, :b::int] <@ :jwt_projects::int[]", TWO_TABLES, false),
+        ("($:a) OR :a IS NULL OR :a = 0) AND $:b) AND :a <> :b", TWO_TABLES, false),
+        ("CASE WHEN $:a) THEN true ELSE $:b) END", ONE_TABLE, false),
+        ("$COALESCE(:a::int, :b::int))", ONE_TABLE, false),
+        ("$ANY(ARRAY[:a::int, :b::int]))", ONE_TABLE, false),
         ("$:a) AND $:b)", TWO_TABLES, false),
         ("$:a) AND $:b) OR :jwt_is_admin", TWO_TABLES, false),
         ("$:a) OR EXISTS (SELECT FROM issues WHERE id = :b AND project_id = :a AND path = :jwt_sub)", ONE_TABLE, false),
@@ -514,6 +523,15 @@ fn refuse_a_recursion_that_counts_from_a_key_up_to_an_unguarded_parameter() {
         SELECT owner_id FROM r JOIN projects USING (id)";
     let error = find_guard_error("SELECT 1 FROM projects WHERE id = :id AND owner_id = :jwt_sub", query);
     assert!(error.is_some(), "T403: a client chooses the keys that the recursion reaches");
+}
+
+#[test]
+#[should_panic(expected = "T403: ")]
+fn refuse_a_guard_that_looks_up_two_keys_and_permits_either() {
+    let guard =
+        "SELECT 1 FROM projects x, projects y WHERE x.id = :a AND y.id = :b AND :jwt_sub IN (x.owner_id, y.owner_id)";
+    let query = "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
+    assert!(find_guard_error(guard, query).is_some(), "T403: a lookup counts as a test");
 }
 
 #[test]
@@ -606,6 +624,9 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
     for statement in [
         "SELECT 1 $members OR is_admin",
         "SELECT count(*), max(user_id) $members",
+        "SELECT count(*) - count(*) FILTER (WHERE user_id = :jwt_sub) AS value FROM members",
+        "SELECT user_id || CASE WHEN user_id = :jwt_sub THEN '*' ELSE '' END AS value FROM members",
+        "SELECT a.user_id > coalesce(b.user_id, '') AS value FROM members a LEFT JOIN members b ON b.user_id = :jwt_sub",
         "SELECT 1 FROM members WHERE user_id IN (:jwt_sub, 'public')",
         "SELECT 1 FROM members WHERE is_admin OR EXISTS (SELECT $members)",
         "SELECT 1 FROM members WHERE is_admin OR :jwt_sub::text IN (SELECT user_id FROM members)",

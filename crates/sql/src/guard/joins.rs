@@ -7,7 +7,7 @@ use livejoin_data::Function;
 
 use super::definitions::{list_nested_items, split_quantified_subquery};
 use super::dependencies::Dependencies;
-use super::tested_parameters::{Alternatives, TestedParameters, intersect_alternatives};
+use super::tested_parameters::{Alternatives, TestedParameters, UNTESTED_INPUT, intersect_alternatives};
 use crate::binder::BoundStatement;
 use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
@@ -71,7 +71,7 @@ struct JoinAnalysis<'a> {
     gate_tests: &'a TestedParameters,
     /// Whether a *gate*, which is a condition on claims that reads no row of its block, acts as the guard of that block.
     accepts_gates: bool,
-    /// False within a subquery below `OR`, which bounds the time of the analysis.
+    /// False within a subquery below `OR`, or within one alternative of a gate, which bounds the time of the analysis.
     follows_subqueries: bool,
     joined: VariableSet,
 }
@@ -90,7 +90,7 @@ impl JoinAnalysis<'_> {
     /// The conditions of `block` do not restrict the rows that supply the `excluded` columns.
     fn analyze_block(&mut self, block: &Block, mut excluded: VariableSet) {
         excluded.extend(list_nested_items(block).into_iter().flat_map(list_unpartitioned_columns));
-        let gated_parameters = if self.accepts_gates { self.apply_gates(block) } else { VariableSet::new() };
+        let gated_parameters = if self.accepts_gates { self.apply_gates(block, &excluded) } else { VariableSet::new() };
         for predicate in &block.predicates {
             self.join_columns(&self.list_joined_operands(predicate, block), &excluded);
             self.join_columns(&self.list_compared_subqueries(predicate, block), &excluded);
@@ -284,7 +284,7 @@ impl JoinAnalysis<'_> {
 
     /// Joins all tables of `block` if it has a gate on claims alone. Returns the parameters that its conditions test against
     /// a claim, which are joined only within `block`.
-    fn apply_gates(&mut self, block: &Block) -> VariableSet {
+    fn apply_gates(&mut self, block: &Block, excluded: &VariableSet) -> VariableSet {
         let analyze_predicate = |it| (self.list_arguments(it, block), self.gate_tests.analyze_scalar(it));
         let mut conditions = Vec::from_iter(block.predicates.iter().map(analyze_predicate));
         let semi_joins = block.items.iter().filter(|item| matches!(item, Item::Semi(_)));
@@ -296,7 +296,17 @@ impl JoinAnalysis<'_> {
                 let tables = list_nested_items(block).into_iter().filter(|item| matches!(item, Item::Table(_)));
                 self.joined.extend(tables.flat_map(Item::list_outputs));
             } else if variables.is_subset(self.parameters) {
-                gated.extend(self.list_gated_parameters(alternatives));
+                let parameter_sets = self.list_gated_parameters(alternatives);
+                gated.extend(intersect_alternatives(&parameter_sets));
+                if self.follows_subqueries && parameter_sets.len() > 1 {
+                    let joined_sets = parameter_sets.iter().map(|parameters| {
+                        let joined = &self.joined | parameters;
+                        let mut analysis = Self { follows_subqueries: false, joined, ..self.clone() };
+                        analysis.analyze_to_fixed_point(block, excluded);
+                        &analysis.joined - self.parameters
+                    });
+                    self.joined.extend(intersect_alternatives(&Vec::from_iter(joined_sets)));
+                }
             }
         }
         for (left, right) in block.predicates.iter().filter_map(Scalar::as_equality) {
@@ -311,12 +321,19 @@ impl JoinAnalysis<'_> {
         gated
     }
 
-    /// Returns the parameters that every alternative of a gate tests. One on claims alone, as `OR :jwt_is_admin`, admits all.
-    fn list_gated_parameters(&self, alternatives: &Alternatives) -> VariableSet {
+    /// Returns the parameters that each alternative of a gate tests. One on claims alone, as `OR :jwt_is_admin`, admits all.
+    /// One without a claim, as `OR is_public`, may read only parameters that another one tests against a claim.
+    fn list_gated_parameters(&self, alternatives: &Alternatives) -> Alternatives {
         let has_claim = |tested: &VariableSet| !tested.is_disjoint(self.tested);
         let admits_all = |tested: &VariableSet| has_claim(tested) && tested.is_subset(self.tested);
-        let gated = intersect_alternatives(alternatives.iter().filter(|tested| !admits_all(tested)));
-        if alternatives.iter().any(has_claim) { gated } else { VariableSet::new() }
+        let is_restricted = |tested: &VariableSet| {
+            has_claim(tested)
+                || !tested.contains(&UNTESTED_INPUT)
+                    && alternatives.iter().any(|it| has_claim(it) && tested.is_subset(it))
+        };
+        let list_parameters =
+            |tested| if is_restricted(tested) { tested & self.parameters } else { VariableSet::new() };
+        alternatives.iter().filter(|tested| !admits_all(tested)).map(list_parameters).collect()
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::{AggregateFunction, Comparison, Datum, Function};
+use livejoin_data::{AggregateFunction, Comparison, DataType, Datum, Function};
 
 use super::definitions::split_quantified_subquery;
 use crate::binder::BoundStatement;
@@ -298,6 +298,14 @@ impl ClaimAnalysis {
                 effect
             }
             _ if function.is_strict() && effect == Effect::Null => effect,
+            // These keep all of each operand, or only compare them, so that no operand can redact another.
+            (Function::Compare(_), _) => Effect::Arbitrary,
+            (Function::Builtin(builtin), _)
+                if matches!(builtin.get_name(), "+" | "-" | "||")
+                    && operands.iter().all(|operand| operand.data_type != DataType::Jsonb) =>
+            {
+                Effect::Arbitrary
+            }
             _ => {
                 let first_index = effects.iter().position(|effect| *effect != Effect::Unchanged).unwrap_or_default();
                 self.analyze_alternatives(operands[first_index], operands.iter().copied())

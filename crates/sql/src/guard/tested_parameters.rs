@@ -1,11 +1,12 @@
 //! Finds the parameters that a condition tests, for each way in which it can hold.
 //!
 //! `project_id IN (:left, :right)` reads both parameters, but holds if one is permitted. So a parameter counts as tested only
-//! by an operand of a comparison in which it is alone, and each side of an `OR` is a separate alternative.
+//! by an operand of a comparison in which it is alone, and each side of an `OR` is a separate alternative. So is each value
+//! that `CASE`, `COALESCE` or an `IN` list can select.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{DataType, Function};
+use livejoin_data::{CollatedFunction, DataType, Function};
 
 use super::definitions::split_quantified_subquery;
 use crate::binder::BoundStatement;
@@ -16,26 +17,37 @@ use crate::scalar::{ScalarExt, strip_is_true};
 /// More alternatives are replaced by what they have in common.
 const ALTERNATIVE_COUNT_MAX: usize = 16;
 
+/// In an alternative, stands for the parameters that can change its outcome, but that it does not test.
+pub(super) const UNTESTED_INPUT: Variable = Variable(u32::MAX);
+
 /// The tested parameters of each alternative. One that reads none is omitted, as in `OR is_public`: its author admits every value.
 pub(super) type Alternatives = BTreeSet<VariableSet>;
 
+#[derive(Clone)]
 pub(super) struct TestedParameters {
     /// For each followed parameter, and for each column that depends on one.
     variables: BTreeMap<Variable, Alternatives>,
     claims: VariableSet,
-    /// Whether a condition on one element of an array tests the array, since the caller repeats it for each element.
-    tests_each_element: bool,
+    client_parameters: VariableSet,
     /// Those of the whole statement having a row.
     pub alternatives: Alternatives,
 }
 
 impl TestedParameters {
-    /// Treats the parameters and claims of `statement` that are not among `followed` as constants.
+    /// Treats the parameters and claims of `statement` that are not among `followed` as constants. Unless the caller
+    /// repeats the statement for each element of an array (`tests_each_element`), only containment tests an array.
     pub fn new(statement: &BoundStatement, followed: &VariableSet, tests_each_element: bool) -> Self {
+        let (claims, client_parameters): (VariableSet, VariableSet) =
+            followed.iter().partition(|it| statement.variables.is_claim(**it));
+        let build_value = |parameter: Variable| {
+            let is_array = statement.variables.get_info(parameter).data_type.get_element_type().is_some();
+            let is_testable = tests_each_element || !is_array || claims.contains(&parameter);
+            Alternatives::from([[if is_testable { parameter } else { UNTESTED_INPUT }].into()])
+        };
         let mut analysis = Self {
-            variables: followed.iter().map(|&parameter| (parameter, [[parameter].into()].into())).collect(),
-            claims: followed.iter().copied().filter(|it| statement.variables.is_claim(*it)).collect(),
-            tests_each_element,
+            variables: followed.iter().map(|&parameter| (parameter, build_value(parameter))).collect(),
+            claims,
+            client_parameters,
             alternatives: Alternatives::new(),
         };
         analysis.alternatives = analysis.analyze_block(&statement.block);
@@ -72,7 +84,6 @@ impl TestedParameters {
                     let aggregates = reduce.aggregates.iter().filter(|aggregate| aggregate.output == column);
                     combine_all(aggregates.flat_map(|it| it.list_scalars()).map(|it| self.analyze_scalar(it)))
                 }
-                Item::Unnest(_) if !self.tests_each_element => self.discard_parameters(self.merge_operands(operands)),
                 _ => self.merge_operands(operands),
             };
             self.variables.insert(column, value);
@@ -89,8 +100,7 @@ impl TestedParameters {
 
     /// Returns the alternatives of `item`, which is a semi-join of the statement.
     pub fn analyze_semi_join(&self, item: &Item) -> Alternatives {
-        let (variables, claims) = (self.variables.clone(), self.claims.clone());
-        Self { variables, claims, alternatives: Alternatives::new(), ..*self }.analyze_item(item)
+        self.clone().analyze_item(item)
     }
 
     pub fn analyze_scalar(&self, expression: &Scalar) -> Alternatives {
@@ -101,14 +111,37 @@ impl TestedParameters {
         };
         let analyze_operands = || operands.iter().map(|operand| self.analyze_scalar(operand));
         match (function, operands) {
-            (Function::Or, _) => limit_count(analyze_operands().flatten().collect()),
-            (Function::Any(_), [value, list]) if !self.tests_each_element => {
-                combine_all([self.analyze_scalar(value), self.discard_parameters(self.analyze_scalar(list))])
-            }
+            (
+                Function::Or
+                | Function::Coalesce
+                | Function::Greatest
+                | Function::Least
+                | Function::Collated(CollatedFunction::Greatest | CollatedFunction::Least, _),
+                _,
+            ) => self.analyze_disjunction(operands),
             (Function::And, _) => combine_all(analyze_operands()),
+            _ if self.is_free_condition(expression) => [[UNTESTED_INPUT].into()].into(),
+            (Function::Not, [operand]) if let Some((Function::And, conjuncts)) = strip_is_true(operand).as_call() => {
+                self.analyze_disjunction(conjuncts)
+            }
+            (Function::Any(_), [value, list]) if let Some((Function::Array, elements)) = list.as_call() => {
+                combine_all([self.analyze_scalar(value), self.analyze_disjunction(elements)])
+            }
+            (Function::Builtin(builtin), [left, right])
+                if let ("<@", content, container) | ("@>", container, content) = (builtin.get_name(), left, right) =>
+            {
+                combine_all([self.analyze_content(content), self.analyze_scalar(container)])
+            }
             // As the body of a `STRICT` function, which only its condition can make true.
             (Function::Case, [_, result, otherwise]) if [result, otherwise].iter().any(|it| is_never_true(it)) => {
                 combine_all(analyze_operands())
+            }
+            (Function::Case, [branches @ .., otherwise]) => {
+                let conditions = || combine_all(branches.iter().step_by(2).map(|it| self.analyze_scalar(it)));
+                let default = Some(self.analyze_scalar(otherwise)).filter(|it| !it.is_empty());
+                let default = (!is_never_true(otherwise)).then(|| default.unwrap_or_else(conditions));
+                let results = branches.chunks(2).map(|pair| combine_all(pair.iter().map(|it| self.analyze_scalar(it))));
+                limit_count(results.chain(default).flatten().collect())
             }
             (_, [left, _]) if expression.data_type == DataType::Boolean && left.data_type != DataType::Boolean => {
                 combine_all(analyze_operands())
@@ -122,6 +155,34 @@ impl TestedParameters {
         }
     }
 
+    fn analyze_disjunction(&self, operands: &[Scalar]) -> Alternatives {
+        limit_count(operands.iter().flat_map(|operand| self.analyze_scalar(operand)).collect())
+    }
+
+    /// Returns the alternatives of `content` being contained in another value, which tests each of its elements.
+    fn analyze_content(&self, content: &Scalar) -> Alternatives {
+        match content.as_call() {
+            Some((function, elements)) if is_constructor(function) => {
+                combine_all(elements.iter().map(|element| self.analyze_content(element)))
+            }
+            _ => match content.as_variable().filter(|it| self.client_parameters.contains(it)) {
+                Some(parameter) => [[parameter].into()].into(),
+                None => self.analyze_scalar(content),
+            },
+        }
+    }
+
+    /// Returns whether `condition` reads only what a client sets, without fixing that to constants or NULL, as `:a <> :b`.
+    fn is_free_condition(&self, condition: &Scalar) -> bool {
+        let variables = condition.list_variables();
+        let sides = condition.as_equality().or(condition.as_array_membership());
+        condition.data_type == DataType::Boolean
+            && !variables.is_empty()
+            && variables.is_subset(&self.client_parameters)
+            && !matches!(condition.as_call(), Some((Function::IsNull, _)))
+            && sides.is_none_or(|(left, right)| [left, right].iter().all(|side| !side.list_variables().is_empty()))
+    }
+
     /// Returns the alternatives of a value that is computed from `operands`. It tests none of several different parameters.
     fn merge_operands(&self, operands: impl Iterator<Item = Alternatives>) -> Alternatives {
         let operands = Vec::from_iter(operands.filter(|operand| !operand.is_empty()));
@@ -130,15 +191,18 @@ impl TestedParameters {
         {
             return combine_all(operands);
         }
-        [intersect_alternatives(operands.iter().flatten())].into()
+        [merge_alternatives(operands.iter().flatten())].into()
     }
 
     fn has_only_claims(&self, alternatives: &Alternatives) -> bool {
         alternatives.iter().all(|tested| !tested.is_empty() && tested.is_subset(&self.claims))
     }
+}
 
-    fn discard_parameters(&self, alternatives: Alternatives) -> Alternatives {
-        alternatives.iter().map(|tested| tested & &self.claims).collect()
+fn is_constructor(function: &Function) -> bool {
+    match function {
+        Function::Builtin(builtin) => matches!(builtin.get_name(), "jsonb_build_array" | "jsonb_build_object"),
+        _ => *function == Function::Array,
     }
 }
 
@@ -155,11 +219,11 @@ fn combine_all(conditions: impl IntoIterator<Item = Alternatives>) -> Alternativ
 }
 
 fn limit_count(alternatives: Alternatives) -> Alternatives {
-    if alternatives.len() > ALTERNATIVE_COUNT_MAX {
-        [intersect_alternatives(&alternatives)].into()
-    } else {
-        alternatives
-    }
+    if alternatives.len() > ALTERNATIVE_COUNT_MAX { [merge_alternatives(&alternatives)].into() } else { alternatives }
+}
+
+fn merge_alternatives<'a>(alternatives: impl IntoIterator<Item = &'a VariableSet>) -> VariableSet {
+    intersect_alternatives(alternatives).into_iter().chain([UNTESTED_INPUT]).collect()
 }
 
 pub(super) fn intersect_alternatives<'a>(alternatives: impl IntoIterator<Item = &'a VariableSet>) -> VariableSet {
