@@ -612,6 +612,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T502 | fixed | [one locked definition kept every broken query from failing](T502-lock-delays-other-refusals.md) |
 | T503 | fixed | [a lock on the row type of a function stopped all queries](T503-locked-row-type.md) |
 | T504 | fixed | [renamed labels of an enum applied to earlier versions](T504-enum-labels-without-revision.md) |
+| T401 | **partly fixed** | [`schema.sql` bound a view or policy against the end of the file](T401-definitions-bound-at-end-of-file.md) |
+| T402 | **partly fixed** | [`schema.sql` still skipped statements that change access](T402-skipped-statements-changed-access.md) |
+| T701 | fixed | [the fixes of T403 to T405 refused safe guards and queries](T701-safe-guards-are-refused.md) |
+| T702 | **partly fixed** | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
+| T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
+| T704 | **open** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
+| T705 | **open** | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
 
 ## Without a number
 

@@ -12,6 +12,7 @@ toward refusal. Binding each definition against the schema of its own line would
 Calls between the first and last comment of `pg_dump` are exempt from each other's overloads, since it prints them with exact casts.
 
 **Still open.** Without a subscriber role the file is not refused, so such a view has the later column, unlike in PostgreSQL.
+The expected failure is `omit_a_later_column_from_a_view_without_a_subscriber_role`.
 
 **Test.** `bind_each_definition_where_it_is_declared_or_refuse_the_file` in `schema_files.rs`.
 

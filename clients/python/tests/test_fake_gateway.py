@@ -81,6 +81,17 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
         if value == 2:
             self.assertEqual((await self.read_result(results))[0], 7)
 
+    @unittest.expectedFailure
+    async def test_mark_the_first_delayed_result_after_a_stall_without_a_probe(self):
+        """T705: the stall counts as a time with empty buffers."""
+        results = await self.subscribe(build_first_result(0, 1))
+        await self.read_result(results)
+        self.late_update_values.append(3)
+        result_task = asyncio.create_task(self.read_result(results))
+        await asyncio.sleep(2.5)
+        await self.socket.send_json(build_update(2))
+        self.assertNotEqual(await result_task, (2, None))
+
     async def test_resume_after_a_backlog_that_may_have_blocked_the_gateway(self):
         results = await self.subscribe(build_first_result(0, 1), build_first_result(1, 9))
         await self.read_result(results)

@@ -547,6 +547,26 @@ fn refuse_an_ordered_sum_of_floats() {
 }
 
 #[test]
+#[should_panic(expected = "T401: ")]
+fn omit_a_later_column_from_a_view_without_a_subscriber_role() {
+    let schema_sql =
+        "CREATE TABLE users (id int PRIMARY KEY, team_id int); CREATE VIEW profiles AS SELECT * FROM users;
+        ALTER TABLE users ADD secret text;";
+    let result = compile_files(schema_sql, "-- name: q\nSELECT secret FROM profiles", None);
+    assert!(result.is_err(), "T401: the view is bound against the end of the file");
+}
+
+#[test]
+#[should_panic(expected = "T704: ")]
+fn accept_a_sum_of_floats_with_the_first_row_of_a_sorted_function() {
+    let schema_sql = "CREATE TABLE rates (id int PRIMARY KEY, team_id int, rate float8);
+        CREATE FUNCTION get_rate() RETURNS float8 LANGUAGE sql STABLE AS 'SELECT rate FROM rates ORDER BY id DESC';";
+    let result = compile_files(schema_sql, "-- name: q\nSELECT sum(id * get_rate()) FROM rates", None);
+    let is_refused = result.is_err_and(|error| error.to_string().contains("(x::numeric)"));
+    assert!(!is_refused, "T704: the function's implicit LIMIT 1 is ignored");
+}
+
+#[test]
 #[should_panic(expected = "E6: ")]
 fn refuse_a_sum_of_floats_over_the_elements_of_a_sorted_array() {
     let result = compile_statement("SELECT sum(x) FROM unnest(ARRAY(SELECT id::float8 FROM issues ORDER BY id)) x");
