@@ -12,4 +12,7 @@ small views still start beside them. A cancellation ends the running view, and t
 **Tests.** `hydrate_the_large_views_of_a_split_hydration_one_at_a_time` and `end_the_deferred_views_with_the_second_cancelled_hydration` in `crates/dataflow`, whose seeded schedules
 split hydrations too, and `answer_a_burst_of_one_tenant_and_then_admit_another` in `crates/livejoin/tests/applications/overload.rs`.
 
-**Cost.** A split discards up to a third of the free bytes' worth of work. The 5 s of a refusal start only when the views before it in its lane have finished.
+**Cost.** A split discards up to a third of the free bytes' worth of work.
+
+**Open.** A view is refused only once the large views before it in its lane have finished. In the case above 31 users got a result, and refusals took 1.6 to 16.2 s in a debug build
+on a busy machine, where the limit is 5 s. An earlier refusal needs an estimate of a view's size before it runs. No expected failure shows this, since the delay depends on the CPU.
