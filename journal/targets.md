@@ -4,7 +4,8 @@
 
 ## Bugs
 
-"Fixed" means that the bug's script holds, unadapted, and that a test covers it. The scripts were run by the authors of the fixes, mostly on development builds and a loaded machine.
+"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG hold on a development build of `f1d7914d`.
+The others were run by the authors of the fixes.
 The new tests of the engines' memory were not run against the unfixed code.
 
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
@@ -18,7 +19,7 @@ The new tests of the engines' memory were not run against the unfixed code.
 
 Given up: [U13](bugs/U13-old-client-gets-rewound.md), since no server can change what an old client does with an unknown code.
 
-No expected failure shows the remainders of LEAK6, WRONG3, U28, E11, U19, U35, U45, PG1, PG8, PG11 and T408.
+No expected failure shows the remainders of LEAK6, WRONG3, U28, E11, U19, U35, U45, PG1, PG8, PG11, T402, T408 and T601, nor T704's stall or T802.
 
 ## Testers
 
@@ -30,9 +31,11 @@ Each was an independent model with its own checker. The first three tested the r
 | Connectors and clients | 711,000 results on PostgreSQL 15 and 18, no wrong row | T101 to T106 | |
 | The operator's tools | 354,000 results | T201, T202, T204 | T203 |
 | The fixes of clients and confirmations | | T301 to T304 | T305 |
-| The fixes of access: reading hidden rows | | T404 to T407, T409. T403 and T408 with remainders | T401, T402 |
+| The fixes of access: reading hidden rows | | T404 to T407, T409. With remainders: T401 to T403, T408 | |
 | The fixes of the source's waits and copies | 200,000 results | T501 to T504 | |
-| The fixes of memory | 42,000 results, no wrong row | | T601 to T604 |
+| The fixes of memory | 42,000 results, no wrong row | T602 to T604. With a remainder: T601 | |
+| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701, T703. With a remainder: T702 | T704, T705 |
+| The fixes of locks, leases and T5 | 4,200 commits on PostgreSQL 15 and 18; 6,573 commits under clean stops, none lost | T801 | T802, a variant of H20 |
 
 Changed tests, and who checked them:
 
@@ -59,7 +62,7 @@ scripts/measure_targets.py BINARY peak --seed 7101 --scale-factor 0.4 --duration
 
 ## What the fixes cost
 
-The pairs above show no cost at the peak. All other figures here are single runs on a loaded machine.
+The pairs above show no cost at the peak, but `512da8ad` precedes the fixes of the gateways' memory and of the testers' finds. All other figures here are single runs on a loaded machine.
 
 | Fix | Cost |
 | --- | --- |
@@ -69,7 +72,9 @@ The pairs above show no cost at the peak. All other figures here are single runs
 | U27 | A query with policies gets no first result after 30 s without replication |
 | Clients | A change of claims resumes all of a tab's subscriptions. A busy Python subscription sends up to 4 `describe` requests per second |
 | [Admission](memory-admission.md) | A resume can end with `unavailable`. Small engines keep less history during an import, and rebuild their pages more often |
-| [Leases](postgres-leases.md) | A pause of 10 s repeats a running snapshot or copy. With 2,000 partitions a commit waits up to 1 s, instead of 0.1 s, for its catalog check |
+| [Leases](postgres-leases.md) | A pause of 10 s repeats a running snapshot or copy. With 2,000 partitions a commit waits up to 0.7 s, instead of 0.1 s, for its catalog check |
+| T601 to T604 | While memory is short, one tenant's large views run one at a time, and a lane's updates wait while it is rebuilt. Not measured |
+| T401, T402 | With a subscriber role, a migration file with a `SELECT *` view before an `ADD COLUMN` is refused |
 
 ## Unfinished
 
@@ -77,4 +82,5 @@ The pairs above show no cost at the peak. All other figures here are single runs
 - **Memory.** U36's command has not run in a cgroup. [Two runs of 30 minutes](growth.md) did not level off: resumed tabs do not return to their gateway, so views grow by about 4% per reconnect, and the log servers' resident memory showed no plateau.
 - **Source.** H23, H24 and N151. The earlier PostgreSQL scripts and `deployment_cases.py` have not all run on versions 15 and 18. No recorded history has partitions, lossy failovers and deploys together.
 - **Leads without a test.** `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
-  The Python client has no timeout for its token function.
+  The Python client has no timeout for its token function. No revision covers a renamed collation, or a reverted rename of an unread column without row level security.
+  `tcp_user_timeout` may end a healthy copy that waits 10 s for a slow log. With a multi-host URL, a full new primary may send the source back to the former one.

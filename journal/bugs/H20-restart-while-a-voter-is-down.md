@@ -28,3 +28,6 @@ second, where they overwrite an acknowledged commit. Five voters would allow it,
 **Tests.** `clean_stops` in the log's simulation. `lost_quorum::commit_after_a_crash_while_another_voter_is_down` is the expected failure.
 
 **Cost.** One fsync at a stop.
+
+**A variant (T802),** found by an independent model that tested the fix of T5: two voters that get SIGTERM together cannot restart while the third is down. A witness confirms a clean stop only
+after its own recovery, since both disks may be old copies.

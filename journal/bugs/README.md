@@ -619,6 +619,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
 | T704 | **open** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
 | T705 | **open** | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
+| T601 | **partly fixed** | [a burst of one tenant's large views was cancelled as a whole, at each retry](T601-burst-is-cancelled-as-a-whole.md) |
+| T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
+| T603 and T604 | fixed | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |
+| T801 | fixed | [the fix of PG11 made healthy tabs `stale`](T801-large-catalog-is-stale.md) |
 
 ## Without a number
 

@@ -19,8 +19,8 @@ pub(super) const SHORT_DELAY_MAX: Duration = Duration::from_millis(100);
 /// Only the cost that this many consecutive checks have had, as that of a large catalog, justifies a longer delay.
 const RECENT_CHECK_COUNT: usize = 4;
 
-/// Half of the time within which a commit has to be delivered.
-const DELAY_MAX: Duration = Duration::from_secs(1);
+/// Bounds a check and its delay together. The newest attestation ages by two such intervals, and is stale at 2 s.
+const INTERVAL_MAX: Duration = Duration::from_millis(700);
 
 pub(super) struct CheckBudget {
     next_check_at: Instant,
@@ -37,7 +37,8 @@ impl CheckBudget {
         self.recent_durations.rotate_right(1);
         self.recent_durations[0] = server_duration;
         let duration_min = self.recent_durations.into_iter().fold(server_duration, Duration::min);
-        let delay_max = (TIME_DIVISOR * duration_min).clamp(SHORT_DELAY_MAX, DELAY_MAX);
+        let delay_max =
+            (TIME_DIVISOR * duration_min).min(INTERVAL_MAX.saturating_sub(duration_min)).max(SHORT_DELAY_MAX);
         let start = now.checked_sub(BURST_DURATION).map_or(self.next_check_at, |it| it.max(self.next_check_at));
         self.next_check_at = (start + TIME_DIVISOR * server_duration).min(now + delay_max);
     }
@@ -67,8 +68,17 @@ mod tests {
     fn delay_only_the_checks_that_exceed_the_budget() {
         assert_eq!(count_checks(1000, 20_000), 500);
         assert_eq!(count_checks(1000, 3000), 715);
-        assert_eq!(count_checks(50_000, 3000), 17);
-        assert_eq!(count_checks(500_000, 3000), 13);
+        assert_eq!(count_checks(40_000, 3000), 21);
+    }
+
+    #[test]
+    fn fit_two_slow_checks_and_their_delays_into_the_staleness_threshold() {
+        for duration in [50, 100, 300, 600].map(Duration::from_millis) {
+            let now = Instant::now();
+            let mut budget = CheckBudget::new(now);
+            (0..RECENT_CHECK_COUNT).for_each(|_| budget.record_check(duration, now));
+            assert!(2 * (budget.get_next_check_time() - now + duration) < Duration::from_millis(1500), "{duration:?}");
+        }
     }
 
     #[test]
