@@ -19,7 +19,7 @@ The new tests of the engines' memory were not run against the unfixed code.
 
 Given up: [U13](bugs/U13-old-client-gets-rewound.md), since no server can change what an old client does with an unknown code.
 
-No expected failure shows the remainders of LEAK6, WRONG3, U28, E11, U19, U35, U45, PG1, PG8, PG11, T402, T408 and T601, nor T704's stall or T802.
+No expected failure shows the remainders of LEAK6, WRONG3, U28, E11, U19, U35, U45, PG1, PG8, PG11, T402, T408 and T601, nor T704's stall, T802 or T1001.
 
 ## Testers
 
@@ -36,9 +36,14 @@ Each was an independent model with its own checker. The first three tested the r
 | The fixes of memory | 42,000 results, no wrong row | T602 to T604. With a remainder: T601 | |
 | The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701, T703. With a remainder: T702 | T704, T705 |
 | The fixes of locks, leases and T5 | 4,200 commits on PostgreSQL 15 and 18; 6,573 commits under clean stops, none lost | T801 | T802, a variant of H20 |
+| The last fixes of access, for 5 minutes | 160 comparisons of `check` | With remainders: T901, T902 | **T903, a leak** |
+| The fixes of T601 to T604, for 10 minutes | 54,000 results, no wrong row | T1002 | T1001 |
+
+No tester has tried the fixes of T501 to T503, T801, T901, T902 and T1002.
 
 Changed tests, and who checked them:
 
+- The new overload test had its 10 s raised to 70 s after a failure on starved CPUs. A tester judged its replacement weaker too, so it has the 10 s again.
 - The mock engine's change is as strict, by the tester of the clients. The test of unreadable values had become weaker, and is strict again.
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
 
@@ -78,7 +83,7 @@ The pairs above show no cost at the peak, but `512da8ad` precedes the fixes of t
 
 ## Unfinished
 
-- **Access.** The remainders above.
+- **Access.** The remainders above, first [T903](bugs/T903-negated-and-computed-tests.md): the guard checker needs one rule instead of further forms. T901 and T902 are regressions.
 - **Memory.** U36's command has not run in a cgroup. [Two runs of 30 minutes](growth.md) did not level off: resumed tabs do not return to their gateway, so views grow by about 4% per reconnect, and the log servers' resident memory showed no plateau.
 - **Source.** H23, H24 and N151. The earlier PostgreSQL scripts and `deployment_cases.py` have not all run on versions 15 and 18. No recorded history has partitions, lossy failovers and deploys together.
 - **Leads without a test.** `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.

@@ -6,7 +6,7 @@
 
 **Cause.** A comparison tested its parameters even if it read no column and no claim.
 
-**Fix.** Such a condition tests nothing, unless it fixes a parameter to constants or NULL. `NOT` over `AND` has alternatives.
+**Fix.** Such a condition tests nothing if it reads several parameters, or is `IS NOT NULL`. `NOT` over `AND` has alternatives.
 
 **Test.** `refuse_a_guard_that_can_hold_without_testing_a_key`.
 

@@ -546,6 +546,37 @@ fn refuse_an_ordered_sum_of_floats() {
     }
 }
 
+/// Compiles a query of `posts` for a subscriber role, after `statements`.
+fn compile_after_statements(statements: &str) -> Result<Application, String> {
+    let schema_sql = format!("CREATE TABLE posts (id int PRIMARY KEY); GRANT SELECT ON posts TO reader; {statements}");
+    compile_with_config(&schema_sql, "SELECT id FROM posts", "[row_level_security]\nrole = \"reader\"")
+}
+
+#[test]
+fn ignore_the_modifier_of_an_unsupported_type_in_a_signature() {
+    let statements = "CREATE FUNCTION f(embedding vector(1536)) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        GRANT EXECUTE ON FUNCTION f(vector) TO reader;";
+    compile_after_statements(statements).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "T901: ")]
+fn accept_a_later_column_that_no_view_can_read() {
+    let statements =
+        "CREATE VIEW v AS WITH c AS (SELECT id FROM posts) SELECT * FROM c; ALTER TABLE posts ADD body text;";
+    let is_refused = compile_after_statements(statements).is_err_and(|message| message.contains("all columns"));
+    assert!(!is_refused, "T901: any wildcard counts as one of the table");
+}
+
+#[test]
+#[should_panic(expected = "T902: ")]
+fn accept_a_parameter_below_a_condition_on_claims() {
+    let schema_sql = "CREATE TABLE rooms (id int PRIMARY KEY); ALTER TABLE rooms ENABLE ROW LEVEL SECURITY;";
+    let sql = "SELECT * FROM rooms WHERE (:jwt_is_admin AND :all) OR id = :jwt_room";
+    let result = compile_with_config(schema_sql, sql, "[row_level_security]\nreplaced_by_queries = [\"rooms\"]");
+    assert!(!result.is_err_and(|message| message.contains("-- allow: public")), "T902: the query is refused");
+}
+
 #[test]
 #[should_panic(expected = "T401: ")]
 fn omit_a_later_column_from_a_view_without_a_subscriber_role() {

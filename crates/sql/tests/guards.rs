@@ -505,6 +505,7 @@ fn refuse_a_guard_that_can_hold_without_testing_a_key() {
         ("CASE WHEN $:a) THEN true ELSE $:b) END", ONE_TABLE, false),
         ("$COALESCE(:a::int, :b::int))", ONE_TABLE, false),
         ("$ANY(ARRAY[:a::int, :b::int]))", ONE_TABLE, false),
+        ("(:a < 10 OR $:a)) AND $:b)", TWO_TABLES, false),
         ("$:a) AND $:b)", TWO_TABLES, false),
         ("$:a) AND $:b) OR :jwt_is_admin", TWO_TABLES, false),
         ("$:a) OR EXISTS (SELECT FROM issues WHERE id = :b AND project_id = :a AND path = :jwt_sub)", ONE_TABLE, false),
@@ -532,6 +533,14 @@ fn refuse_a_guard_that_looks_up_two_keys_and_permits_either() {
         "SELECT 1 FROM projects x, projects y WHERE x.id = :a AND y.id = :b AND :jwt_sub IN (x.owner_id, y.owner_id)";
     let query = "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
     assert!(find_guard_error(guard, query).is_some(), "T403: a lookup counts as a test");
+}
+
+#[test]
+#[should_panic(expected = "T903: ")]
+fn refuse_a_guard_that_denies_two_keys_only_together() {
+    let guard = "SELECT 1 WHERE NOT (ARRAY[:a::int, :b::int] <@ :jwt_denied::int[])";
+    let query = "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
+    assert!(find_guard_error(guard, query).is_some(), "T903: a negated conjunction counts as a test of each key");
 }
 
 #[test]

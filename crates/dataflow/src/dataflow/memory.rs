@@ -13,6 +13,8 @@ pub(super) const OPERATOR_ROW_BYTES: usize = 128;
 const VIEW_BYTES: usize = 1024;
 /// A view's parameters are in its binding, and typically in the key or the bounds of a scan.
 const PARAMETER_COPY_COUNT: usize = 2;
+/// A rebuild outputs the retraction of each result, and then the result.
+const REBUILD_RESULT_COPY_COUNT: usize = 2;
 /// The estimated size of a filled key, with the unused part of its table.
 const FILLED_KEY_BYTES: usize = 32;
 
@@ -95,19 +97,27 @@ impl Dataflow {
     }
 
     /// Rebuilds each lane whose operators leave a quarter of their capacity unused, and at least `unused_bytes_min`. A lane with
-    /// unfinished views waits for them. Visits every lane.
-    pub fn request_rebuilds(&mut self, unused_bytes_min: usize) {
+    /// unfinished views waits for them. A rebuild cannot pause, so the copies of the lanes' results must fit into `free_bytes`.
+    /// Visits every lane.
+    pub fn request_rebuilds(&mut self, unused_bytes_min: usize, mut free_bytes: usize) {
         self.rebuilt_instances.clear();
-        for (slot, instance) in self.instances.iter_mut().filter(|(_, it)| it.evaluation.is_none()) {
+        let lane_slots = self.instances.iter().filter(|(_, it)| it.evaluation.is_none()).map(|(slot, _)| slot);
+        for slot in Vec::from_iter(lane_slots) {
+            let instance = &self.instances[slot];
             if !instance.is_rebuilding() {
                 let row_count = instance.circuit.bindings.get_total_row_count();
                 let unused_bytes = instance.circuit.get_peak_row_count().saturating_sub(row_count) * OPERATOR_ROW_BYTES;
                 // The rows of the views that have just ended are still counted.
                 let is_requested = instance.circuit.has_garbage() && instance.circuit.is_large()
                     || unused_bytes >= unused_bytes_min && instance.circuit.is_sparse(true);
-                instance.usage.rebuilt_row_count = is_requested.then_some(row_count);
+                let results = instance.views.iter_views().filter_map(|(view, ..)| self.find_result(view));
+                let remaining_bytes = is_requested
+                    .then(|| REBUILD_RESULT_COPY_COUNT * results.map(|(_, it)| it.get_value_bytes()).sum::<usize>())
+                    .and_then(|copy_bytes| free_bytes.checked_sub(copy_bytes));
+                free_bytes = remaining_bytes.unwrap_or(free_bytes);
+                self.instances[slot].usage.rebuilt_row_count = remaining_bytes.map(|_| row_count);
             }
-            if instance.usage.rebuilt_row_count.is_some() {
+            if self.instances[slot].usage.rebuilt_row_count.is_some() {
                 self.rebuilt_instances.push(slot);
                 self.scheduler.set_ready(slot as Slot);
             }

@@ -127,7 +127,9 @@ fn free_the_capacity_of_a_third_of_a_lane_on_request() {
     fixture.run_until_idle();
     assert_eq!(fixture.dataflow.get_statistics().row_capacity, row_capacity);
 
-    fixture.dataflow.request_rebuilds(0);
+    fixture.dataflow.request_rebuilds(0, 0);
+    assert!(!fixture.dataflow.has_garbage(), "the copies of the results do not fit");
+    fixture.dataflow.request_rebuilds(0, usize::MAX);
     assert!(fixture.dataflow.has_garbage());
     let mut rebuild_bytes_max = 0;
     while fixture.step(100) {

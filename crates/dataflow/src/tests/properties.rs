@@ -102,7 +102,7 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
             fixture.step(rng.random_range(1..60));
             set_hydration_states(fixture, HydrationState::Started);
             split_hydrations(fixture);
-            fixture.dataflow.request_rebuilds(0);
+            fixture.dataflow.request_rebuilds(0, usize::MAX);
         }
         (72..78, ..) => fixture.run_until_idle(),
         (78..82, Some(view), _) => fixture.drop_view(view),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::MemoryPool;
+use livejoin_cluster::{MemoryPool, Priority};
 
 use crate::bases::{Bases, FULL_EVICTION_SWEEP_COUNT};
 use crate::replica::EngineReplica;
@@ -34,7 +34,8 @@ impl Reclamation {
             || self.rebuilds_requested_at.is_none_or(|time| time + REBUILD_REQUEST_INTERVAL <= now)
         {
             self.rebuilds_requested_at = Some(now);
-            replica.dataflow.request_rebuilds(pool.get_capacity_bytes() / REBUILD_BYTES_DIVISOR);
+            let unused_bytes_min = pool.get_capacity_bytes() / REBUILD_BYTES_DIVISOR;
+            replica.dataflow.request_rebuilds(unused_bytes_min, pool.get_free_bytes(Priority::Update));
         }
         if self.started_at.is_some() {
             return;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::create_source;
 use crate::memory::read_status_mib;
-use crate::support::{Cluster, TIMEOUT, build_insert, create_http_client, create_token};
+use crate::support::{Cluster, TIMEOUT, build_insert, create_token};
 
 /// Its pool has 40% of it, so the two engines have room for the views of about 30 teams.
 const BUDGET_MIB: usize = 256;
@@ -138,19 +138,6 @@ fn check_engines(cluster: &Cluster, expected_engines: &BTreeMap<String, u64>) {
     }
 }
 
-/// Returns whether an engine leaves the changes of a bulk write in the log, because they exceed what it can apply.
-async fn has_paused_inputs(cluster: &Cluster) -> bool {
-    let manifest = cluster.supervisor.read_manifest();
-    for node in manifest["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "engine") {
-        let url = format!("{}/metrics", node["http_url"].as_str().unwrap());
-        let metrics = create_http_client().get(url).send().await.unwrap().text().await.unwrap();
-        if metrics.lines().find_map(|line| line.strip_prefix("livejoin_engine_paused_inputs ")).unwrap() != "0" {
-            return true;
-        }
-    }
-    false
-}
-
 /// Kills all nodes of `role`, and returns their new processes.
 async fn restart_nodes(cluster: &Cluster, role: &str) -> BTreeMap<String, u64> {
     let previous = list_processes(cluster, role);
@@ -225,16 +212,7 @@ async fn answer_every_request_at_a_full_pool_and_recover_afterwards() {
     for tab in &mut tabs {
         tab.wait_for_state(deadline, |state| state.rows == expected_rows).await;
     }
-    // The log acknowledges an import before the engines apply it. Its input is overloaded for as long as they pause it.
-    let mut page_deadline = deadline;
-    while page.state.borrow().rows != Some(json!([[event_count - 1]])) {
-        if has_paused_inputs(&cluster).await {
-            page_deadline = Instant::now() + RECOVERY_TIMEOUT;
-            assert!(page_deadline < deadline + TIMEOUT, "the import has not been applied");
-        }
-        assert!(Instant::now() < page_deadline, "the page is stale after the import: {:?}", *page.state.borrow());
-        sleep(Duration::from_millis(100)).await;
-    }
+    page.wait_for_state(deadline, |state| state.rows == Some(json!([[event_count - 1]]))).await;
     check_engines(&cluster, &engines);
 }
 

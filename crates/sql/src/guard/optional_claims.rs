@@ -298,7 +298,7 @@ impl ClaimAnalysis {
                 effect
             }
             _ if function.is_strict() && effect == Effect::Null => effect,
-            // These keep all of each operand, or only compare them, so that no operand can redact another.
+            // These only compare their operands, or keep all of each unless one is NULL.
             (Function::Compare(_), _) => Effect::Arbitrary,
             (Function::Builtin(builtin), _)
                 if matches!(builtin.get_name(), "+" | "-" | "||")

@@ -172,15 +172,15 @@ impl TestedParameters {
         }
     }
 
-    /// Returns whether `condition` reads only what a client sets, without fixing that to constants or NULL, as `:a <> :b`.
+    /// Returns whether `condition` reads only what a client sets, and excludes no key by itself: `:a <> :b`, `:a IS NOT NULL`.
     fn is_free_condition(&self, condition: &Scalar) -> bool {
         let variables = condition.list_variables();
-        let sides = condition.as_equality().or(condition.as_array_membership());
+        let is_null_test =
+            |it: &Scalar| matches!(it.as_call(), Some((Function::IsNull, [it])) if it.as_variable().is_some());
+        let is_not_null_test = matches!(condition.as_call(), Some((Function::Not, [operand])) if is_null_test(operand));
         condition.data_type == DataType::Boolean
-            && !variables.is_empty()
             && variables.is_subset(&self.client_parameters)
-            && !matches!(condition.as_call(), Some((Function::IsNull, _)))
-            && sides.is_none_or(|(left, right)| [left, right].iter().all(|side| !side.list_variables().is_empty()))
+            && (variables.len() > 1 || !variables.is_empty() && is_not_null_test)
     }
 
     /// Returns the alternatives of a value that is computed from `operands`. It tests none of several different parameters.

@@ -55,7 +55,11 @@ impl ObjectId {
 }
 
 fn normalize_types(parameters: &[FunctionParameter], user_types: &UserTypes) -> Vec<String> {
-    let normalize_type = |text: &String| match (parse_name(text), parse_type_name(text, &UserTypes::new())) {
+    // A modifier, as in `vector(1536)`, is no part of a signature.
+    let parse_base_name = |text: &str| {
+        parse_name(text.split_once('(').filter(|_| text.ends_with(')')).map_or(text, |it| it.0.trim_end()))
+    };
+    let normalize_type = |text: &String| match (parse_base_name(text), parse_type_name(text, &UserTypes::new())) {
         (_, Ok(data_type)) => data_type.strip_modifiers().to_string(),
         // A domain is another type than its base type.
         (Some(parts), _) => parts.last().cloned().unwrap_or_default(),

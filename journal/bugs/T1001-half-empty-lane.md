@@ -1,0 +1,9 @@
+# T1001: a lane with half of its views closed frees little before a refusal
+
+**Found by** an independent model that tested the fixes of T601 to T604. It is open, as the remainder of [T603](T603-unused-capacity-stays.md).
+
+**Symptom.** After a tenant closed 24 of 50 views on an engine of 256 MiB, 10 or 11 further views fit, against 27 if those were never opened.
+
+**Cause,** not traced. The operators' tables grow by doubling, so a rebuild above half of the rows reaches the same capacity.
+
+**Test.** None.
