@@ -4,8 +4,8 @@
 
 ## Bugs
 
-"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG hold on a development build of `f1d7914d`.
-The others were run by the authors of the fixes.
+"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG hold on a development build of `f1d7914d`,
+and the 6 of MEM on a release build of `274bb77e`. The others were run by the authors of the fixes.
 The new tests of the engines' memory were not run against the unfixed code.
 
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
@@ -46,6 +46,9 @@ Changed tests, and who checked them:
 - The new overload test had its 10 s raised to 70 s after a failure on starved CPUs. A tester judged its replacement weaker too, so it has the 10 s again.
 - The mock engine's change is as strict, by the tester of the clients. The test of unreadable values had become weaker, and is strict again.
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
+
+The 189 new Rust tests were repeated only twice, on a loaded machine, and the second run was cut short. They showed T902, and no race.
+Two lease tests once timed out while 28 clusters started at once, so they now start four at a time.
 
 ## Figures
 
