@@ -47,7 +47,7 @@ Changed tests, and who checked them:
 - The mock engine's change is as strict, by the tester of the clients. The test of unreadable values had become weaker, and is strict again.
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
 
-The 189 new Rust tests were repeated only twice, on a loaded machine, and the second run was cut short. They showed T902, and no race.
+The 189 new Rust tests were repeated only twice, on a loaded machine. One failed by T902, and one because its binary was rebuilt during the run.
 Two lease tests once timed out while 28 clusters started at once, so they now start four at a time.
 
 ## Figures
@@ -56,21 +56,21 @@ Speed and recovery are not begun, so every target of those has the release's fig
 
 | Figure | Required | Released | Now | Verdict | Commit |
 | --- | --- | --- | --- | --- | --- |
-| Engine cores | 0.75x | 2.89, 2.79, 2.70 | 2.78, 2.75, 2.61 | **Missed** | `512da8ad` |
-| `open_tabs_s` | 0.5x | 20.7, 18.7, 21.0 | 16.6, 19.7, 19.9 | **Missed** | `512da8ad` |
-| Delivery p99, ms | 0.7x, at scale 1 | 9.9, 6.9, 6.3 | 6.8, 6.3, 6.4 | **Missed** | `512da8ad` |
-| `service_cores` | | 6.68, 6.46, 6.28 | 6.41, 6.37, 6.07 | | `512da8ad` |
-| Memory, GiB | | 13 | 13 | | `512da8ad` |
+| Engine cores | 0.75x | 2.70, 2.60, 2.58 | 2.67, 2.56, 2.70 | **Missed** | `7cc6d5b7` |
+| `open_tabs_s` | 0.5x | 18.5, 18.4, 17.2 | 19.0, 17.9, 19.1 | **Missed** | `7cc6d5b7` |
+| Delivery p99, ms | 0.7x, at scale 1 | 8.3, 6.7, 6.9 | 7.6, 6.1, 6.6 | **Missed** | `7cc6d5b7` |
+| `service_cores` | | 6.23, 5.93, 5.88 | 6.16, 5.88, 6.20 | | `7cc6d5b7` |
+| Memory, GiB | | 13.1, 13.0, 13.0 | 13.0, 13.1, 13.0 | | `7cc6d5b7` |
 
-These are three alternating pairs on an idle machine with 32 cores. No result was wrong. The differences are within the noise.
+These are three alternating pairs on an idle machine with 32 cores. No result was wrong. The differences are within the noise, as they were for `512da8ad` with seed 7101.
 
 ```sh
-scripts/measure_targets.py BINARY peak --seed 7101 --scale-factor 0.4 --duration 20
+scripts/measure_targets.py BINARY peak --seed 7102 --scale-factor 0.4 --duration 20
 ```
 
 ## What the fixes cost
 
-The pairs above show no cost at the peak, but `512da8ad` precedes the fixes of the gateways' memory and of the testers' finds. All other figures here are single runs on a loaded machine.
+The pairs above show no cost at the peak, with the simulated primary. All other figures here are single runs on a loaded machine.
 
 | Fix | Cost |
 | --- | --- |
