@@ -48,6 +48,9 @@ Changed tests, and who checked them:
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
 
 The 189 new Rust tests were repeated only twice, on a loaded machine. One failed by T902, and one because its binary was rebuilt during the run.
+CI failed on `1f017626`, in a run whose PostgreSQL tests took 343 s instead of 152 s. `keep_the_proof_of_an_interrupted_reload` could not connect to its database for 10 s, and
+`report_a_lost_commit_of_an_unpublished_table_as_rewound` got `outcome_unknown` for a commit just after a restart on a restored database. **Neither cause is confirmed, and the second may be a race in the source.**
+The real-time tests now run one per two cores, with unchanged limits. The whole CI has not run since.
 Two lease tests once timed out while 28 clusters started at once, so they now start four at a time.
 
 ## Figures
