@@ -65,6 +65,7 @@ FIGURES = {
     "mb_per_s": ("message_bytes_per_s", 1e6),
     "cross_zone_mb_per_s": ("cross_zone_bytes_per_s", 1e6),
     "open_s": ("open_tabs_s", 1),
+    "open_us": ("open_engine_cpu_us_per_view", 1),
     "p50": ("latency_ms.p50", 1),
     "p99": ("latency_ms.p99", 1),
     "read_p99": ("read_latency_ms.p99", 1),

@@ -9,6 +9,7 @@ mod injector;
 mod link;
 mod local_cluster;
 mod manifest;
+mod opening;
 mod options;
 mod postgres;
 mod report;
@@ -42,6 +43,7 @@ use injector::Injector;
 use link::Progress;
 use local_cluster::LocalCluster;
 use manifest::{ClusterAccess, Manifest};
+use opening::EngineTotals;
 pub use options::BenchOptions;
 use options::Upstream;
 use postgres::{PostgresReport, PostgresRun};
@@ -144,8 +146,12 @@ async fn measure_cluster(
 
     let team_count = options.workload.scale_count(specified::TEAM_COUNT);
     let postgres = OptionFuture::from(database.map(|it| PostgresRun::connect(it, &primary))).await.transpose()?;
-    let finish_load =
-        async { OptionFuture::from(postgres.as_ref().map(PostgresRun::finish_load)).await.unwrap_or(Ok(())) };
+    let (mut loaded_totals, mut opened_totals) = (None, None);
+    let finish_load = async {
+        OptionFuture::from(postgres.as_ref().map(PostgresRun::finish_load)).await.transpose()?;
+        loaded_totals = EngineTotals::fetch_totals(&http, &manifest.nodes).await;
+        Ok(())
+    };
     let load_time =
         run_stage(&mut workers, "Loading teams", team_count, |progress| progress.loaded_team_count, finish_load)
             .await?;
@@ -153,6 +159,7 @@ async fn measure_cluster(
     let mut load_position = 0;
     let mut paused_sources = Vec::new();
     let prepare_window = async {
+        opened_totals = EngineTotals::fetch_totals(&http, &manifest.nodes).await;
         load_position = primary.fetch_status().await?.version.position;
         for source in manifest.select_nodes("primary").iter().filter(|_| options.backlog) {
             paused_sources.push(source.pause_process()?);
@@ -221,6 +228,9 @@ async fn measure_cluster(
         injected_faults,
         load_time,
         open_time,
+        open_engine_cpu_us_per_view: opened_totals
+            .zip(loaded_totals)
+            .and_then(|(end, start)| end.compute_cpu_us_per_view(start)),
         start_unix_time,
         duration_s: duration_s.get(),
     })

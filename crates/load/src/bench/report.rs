@@ -32,6 +32,7 @@ pub struct Measurements {
     pub injected_faults: Vec<InjectedFault>,
     pub load_time: Duration,
     pub open_time: Duration,
+    pub open_engine_cpu_us_per_view: Option<f64>,
     pub start_unix_time: Duration,
     /// Below `BenchOptions::duration` if the window ended early.
     pub duration_s: u32,
@@ -80,6 +81,7 @@ pub struct Report {
     pub reverted_delivery_share: f64,
     pub load_s: f64,
     pub open_tabs_s: f64,
+    pub open_engine_cpu_us_per_view: Option<f64>,
     pub postgres: Option<PostgresReport>,
     pub roles: BTreeMap<String, RoleReport>,
     pub nodes: BTreeMap<String, Usage>,
@@ -140,6 +142,7 @@ impl Report {
             injected_faults,
             load_time,
             open_time,
+            open_engine_cpu_us_per_view,
             start_unix_time,
             duration_s,
         } = measurements;
@@ -202,6 +205,7 @@ impl Report {
             reverted_delivery_share: divide_counts(counts.reverted_delivery_count, counts.delivery_count),
             load_s: load_time.as_secs_f64(),
             open_tabs_s: open_time.as_secs_f64(),
+            open_engine_cpu_us_per_view,
             postgres,
             roles,
             nodes: resources.nodes.iter().map(summarize_node).collect(),

@@ -25,6 +25,7 @@ impl Display for Summary<'_> {
             [report.message_bytes_per_s, report.cross_zone_bytes_per_s].map(|rate| DecimalBytes(rate as u64));
         writeln!(output, "{message_bytes}/s to tabs, {cross_zone_bytes}/s between zones")?;
         writeln!(output, "Share of the views with a standby: {}", format_number(report.standby_view_share))?;
+        writeln!(output, "Engine CPU time per opened view: {} µs", format_number(report.open_engine_cpu_us_per_view))?;
         write_workload(output, report)?;
         write_latencies(output, report)?;
         write_refusals(output, &report.refusal_counts)?;
