@@ -8,6 +8,10 @@ s to return.
 **Cause.** Placement treats a restart as a removal and an addition. The other engines gain partitions, and `set_owned_partitions` makes them unready until they have
 loaded those.
 
-**State.** Open. No fix has been attempted. An engine could keep its placement for a grace period, as for [U49](U49-rolling-restart-moves-partitions.md).
+**Fix.** `RestartingEngines` lists an engine that was ready as ready while it is absent, for up to 5 s, and while it joins again, for up to 60 s. Engines and
+gateways compute their placement from that list, so nothing moves unless the engine stays away.
 
-**Test.** The expected failure `keep_the_other_engines_ready_while_a_crashed_one_restarts` in `crates/simulation`.
+**Cost.** If both replicas of a partition fail for good, a third engine loads it 5 s later than before.
+
+**Test.** `keep_the_other_engines_ready_while_a_crashed_one_restarts` in `crates/simulation`. `load_gained_partitions_only_after_the_failover` took unreadiness as
+the sign that no load had ended, and now counts the loads.

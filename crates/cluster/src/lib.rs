@@ -9,6 +9,7 @@ mod memory_pool;
 mod metrics;
 mod node;
 mod placement;
+mod restarting_engines;
 mod role;
 
 pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY};
@@ -17,4 +18,5 @@ pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, GatewayMember, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;
+pub use restarting_engines::RestartingEngines;
 pub use role::Role;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPool, Node, Placement, Priority};
+use livejoin_cluster::{
+    Environment, LinkId, LoadedPartitions, Member, MemoryPool, Node, Placement, Priority, RestartingEngines,
+};
 use livejoin_data::StreamId;
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
@@ -72,7 +74,8 @@ pub struct Engine {
     pub(crate) busy_tenants: BTreeMap<Tenant, Instant>,
     /// The store, while no replica uses it.
     idle_store: Option<Store>,
-    placement: Option<Placement>,
+    /// Present once membership has delivered a list.
+    restarting_engines: Option<RestartingEngines>,
     loaded_partitions: LoadedPartitions,
     verification: Verification,
     update_lag: UpdateLag,
@@ -95,7 +98,7 @@ impl Engine {
             fetches: Fetches::default(),
             published: PublishedFrontier::new(),
             idle_store: store,
-            placement: None,
+            restarting_engines: None,
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
             update_lag: UpdateLag::default(),
@@ -344,10 +347,14 @@ impl Engine {
     }
 
     fn update_owned_partitions(&mut self, now: Instant) {
-        let (Some(placement), Some(replica)) = (&self.placement, self.replica.as_mut().filter(|it| it.can_load()))
-        else {
+        let Self { restarting_engines: Some(restarting_engines), replica: Some(replica), .. } = self else { return };
+        if !replica.can_load() {
             return;
-        };
+        }
+        if replica.inputs.has_unassigned_bases() {
+            restarting_engines.assume_restarts(now);
+        }
+        let placement = &Placement::new(&restarting_engines.list_members());
         let partition_count = replica.application.get_schema().partition_count;
         let partitions = self.loaded_partitions.update_partitions(placement, &self.config.name, partition_count);
         replica.set_owned_partitions(&mut self.reader, partitions, now);
@@ -526,7 +533,7 @@ impl Node for Engine {
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
-        self.placement = Some(Placement::new(members));
+        self.restarting_engines.get_or_insert_default().set_members(members, environment.get_time());
         self.update_owned_partitions(environment.get_time());
     }
 
@@ -539,6 +546,10 @@ impl Node for Engine {
             tracing::warn!(?link, "closing the link of a gateway that does not answer");
             environment.close_link(link);
             self.handle_link_closed(environment, link);
+        }
+        if self.restarting_engines.as_mut().is_some_and(|engines| engines.expire_restarts(now)) {
+            self.update_owned_partitions(now);
+            self.replica.iter_mut().for_each(|replica| replica.inputs.expedite_deferred_loads(now));
         }
         self.review_capacity(now);
         let release_deadline = self.release_views(now);
@@ -597,7 +608,7 @@ impl Node for Engine {
     fn is_ready(&self) -> bool {
         let is_loaded = self.replica.as_ref().is_some_and(EngineReplica::has_loaded_partitions);
         let has_collations = self.get_application().is_some_and(|it| it.find_collation_mismatch().is_none());
-        self.placement.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
+        self.restarting_engines.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
     }
 
     fn is_drained(&self) -> bool {

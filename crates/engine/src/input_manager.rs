@@ -6,6 +6,7 @@
 //!
 //! An engine gains partitions when another one fails, which is also when it has to rebuild that engine's views, and gains
 //! all of them while it is isolated. So an engine that has served views defers these loads, and runs a few at a time.
+//! An engine that restarts may be the first to return, so it defers the partitions that its disk lacks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
@@ -31,10 +32,17 @@ pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
     InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 } }
 }
 
+fn find_partition(input: InputId) -> Option<PartitionId> {
+    if let InputId::Stream(stream) = input { Some(stream.partition) } else { None }
+}
+
 /// Invariant: the reader follows exactly the leased inputs, and the owned ones that are not deferred.
 #[derive(Default)]
 pub(crate) struct InputManager {
     ownership: Ownership,
+    is_ownership_set: bool,
+    /// The partitions of which an earlier process has left a base.
+    stored_partitions: BTreeSet<PartitionId>,
     /// When each input that is followed but not owned expires.
     leases: BTreeMap<InputId, Instant>,
     /// The leases in time order. One that no longer matches `leases` is skipped.
@@ -62,6 +70,16 @@ impl InputManager {
     /// Returns the number of inputs that lack columns of the current application.
     pub fn get_stale_count(&self) -> usize {
         self.stale.len() + self.urgently_stale.len() + self.reloading.len()
+    }
+
+    /// Takes the inputs of which an earlier process has left a base.
+    pub fn set_stored_inputs(&mut self, inputs: impl Iterator<Item = InputId>) {
+        self.stored_partitions = inputs.filter_map(find_partition).collect();
+    }
+
+    /// Returns whether the engine has restarted from its disk, and `set_owned_partitions` has not been called yet.
+    pub fn has_unassigned_bases(&self) -> bool {
+        !self.stored_partitions.is_empty() && !self.is_ownership_set
     }
 
     pub fn has_partitions(&self, partitions: &[PartitionId]) -> bool {
@@ -96,6 +114,7 @@ impl InputManager {
         now: Instant,
     ) {
         let previous = std::mem::replace(&mut self.ownership, Ownership::new(application, partitions));
+        self.is_ownership_set = true;
         for input in previous.list_difference(&self.ownership) {
             self.record_change(input);
             self.loading.remove(&input);
@@ -107,9 +126,11 @@ impl InputManager {
             self.record_change(input);
             self.loading.extend((!reader.is_input_loaded(input)).then_some(input));
             let source = create_source(application.get_schema(), input);
+            let is_new_partition = !self.stored_partitions.is_empty()
+                && find_partition(input).is_some_and(|partition| !self.stored_partitions.contains(&partition));
             match self.leases.remove(&input) {
                 Some(_) => {}
-                None if has_served => _ = self.deferred.insert(input, source),
+                None if has_served || is_new_partition => _ = self.deferred.insert(input, source),
                 None => reader.follow_input(source, Priority::Background),
             }
         }
@@ -165,6 +186,11 @@ impl InputManager {
 
     pub fn expedite_reload(&mut self, input: InputId) {
         self.urgently_stale.extend(self.stale.take(&input));
+    }
+
+    /// For the partitions of an engine that has not returned, whose failover has ended by now.
+    pub fn expedite_deferred_loads(&mut self, now: Instant) {
+        self.deferred_until = self.deferred_until.map(|time| time.min(now));
     }
 
     /// Keeps further deferred loads from starting before `end`.
@@ -237,9 +263,7 @@ impl InputManager {
 
     fn record_change(&mut self, input: InputId) {
         self.changed_inputs.push(input);
-        if let InputId::Stream(stream) = input {
-            self.changed_partitions.insert(stream.partition);
-        }
+        self.changed_partitions.extend(find_partition(input));
     }
 
     fn extend_lease(&mut self, input: InputId, now: Instant) {

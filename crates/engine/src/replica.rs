@@ -215,6 +215,7 @@ impl EngineReplica {
         for event in events {
             match event {
                 BaseEvent::Opened(bases) => {
+                    self.inputs.set_stored_inputs(bases.iter().map(|(input, _)| *input));
                     for (input, BaseVersion { version, proof, .. }) in bases {
                         if let Some(proof) = proof {
                             reader.offer_held_rows(input, HeldRows { version, proof });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, GatewayMember, LinkId, Member, MemoryPool, Node, Priority};
+use livejoin_cluster::{Environment, GatewayMember, LinkId, Member, MemoryPool, Node, Priority, RestartingEngines};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
 use livejoin_protocol::client::{QueryRequest, ServerMessage, error_code};
@@ -67,6 +67,7 @@ pub struct Gateway<Transport> {
     queued_connections: VecDeque<ConnectionId>,
     sweep: Sweep,
     tick_count: usize,
+    restarting_engines: RestartingEngines,
     next_tick_at: Instant,
     isolation: Isolation,
     staleness_report: StalenessReport,
@@ -116,6 +117,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             queued_connections: VecDeque::new(),
             sweep: Sweep::new(now),
             tick_count: 0,
+            restarting_engines: RestartingEngines::default(),
             next_tick_at: now,
             isolation: Isolation::default(),
             staleness_report: StalenessReport::default(),
@@ -439,8 +441,17 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         Ok(())
     }
 
+    fn update_placement(&mut self, now: Instant) {
+        let members = self.restarting_engines.list_members();
+        self.services.directory.set_engines(&members);
+        self.services.engines.links.selector.set_members(&members, now);
+    }
+
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = self.services.now;
+        if self.restarting_engines.expire_restarts(now) {
+            self.update_placement(now);
+        }
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
             self.services.engines.links.handle_own_pause(now);
             self.services.directory.handle_own_pause(now - self.next_tick_at, now);
@@ -608,8 +619,8 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
-        self.services.directory.set_engines(members);
-        self.services.engines.links.selector.set_members(members, environment.get_time());
+        self.restarting_engines.set_members(members, environment.get_time());
+        self.update_placement(environment.get_time());
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {

@@ -68,6 +68,10 @@ pub const INPUT_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub const INPUT_LEASE: Duration = INPUT_LEASE_RENEWAL_INTERVAL.saturating_mul(30);
 /// An engine that has served views starts to load new partitions after this time, which exceeds a failover.
 pub const DEFERRED_LOAD_DELAY: Duration = VIEW_LINK_EXPIRY_TIMEOUT.saturating_add(ROUND_TRIP_TIME_MAX);
+/// An engine that leaves the member list without a drain keeps its partitions for this long, since a supervisor restarts it sooner.
+pub const ENGINE_ABSENCE_TIMEOUT: Duration = DEFERRED_LOAD_DELAY;
+/// If it returns by then, it has this long to become ready.
+pub const ENGINE_RESTART_TIMEOUT: Duration = INPUT_LEASE.saturating_mul(2);
 
 // Staleness.
 

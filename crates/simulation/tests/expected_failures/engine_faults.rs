@@ -71,7 +71,6 @@ fn start_four_engines() -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "TIME6: the other engines become unready")]
 fn keep_the_other_engines_ready_while_a_crashed_one_restarts() {
     let mut simulation = start_four_engines();
     let mut engines = simulation.cluster.list_nodes(Role::Engine);
@@ -103,7 +102,6 @@ fn load_no_partition_on_other_engines_during_a_rolling_restart() {
 }
 
 #[test]
-#[should_panic(expected = "TIME7: after a restart of all engines, rows that their disks have are read from the log")]
 fn resume_from_the_disks_after_a_restart_of_all_engines() {
     let mut simulation = start_four_engines();
     let metrics = simulation.cluster.engine_metrics.clone();

@@ -25,6 +25,8 @@ fn load_gained_partitions_only_after_the_failover() {
 
     let mut engines = simulation.cluster.list_nodes(Role::Engine);
     simulation.cluster.crash_process(engines.next().unwrap(), false);
+    let loaded_inputs = simulation.cluster.engine_metrics.loaded_inputs.clone();
+    let initial_load_count = loaded_inputs.get();
     let list_readiness = |simulation: &mut Simulation| -> Vec<bool> {
         engines.clone().map(|node| simulation.cluster.is_ready(node)).collect()
     };
@@ -33,8 +35,9 @@ fn load_gained_partitions_only_after_the_failover() {
     simulation.writers.is_generating = false;
     simulation.run_for(Duration::from_secs(1));
     assert_eq!((0..simulation.tabs.len()).find_map(|tab| simulation.find_staleness(tab)), None);
-    assert_eq!(list_readiness(&mut simulation), [false, false]);
+    assert_eq!(loaded_inputs.get(), initial_load_count);
     simulation.run_for(Duration::from_secs(4));
+    assert!(loaded_inputs.get() > initial_load_count);
     assert_eq!(list_readiness(&mut simulation), [true, true]);
 }
 

@@ -1,0 +1,145 @@
+//! Keeps the placement of an engine that restarts, since it returns with its partitions on disk.
+//!
+//! Gossip shows a restart as a departure and a join. Placement by that list would make the other engines load the partitions
+//! for a few seconds, and after a restart of all engines give the first one that returns every view.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use livejoin_protocol::timing::{ENGINE_ABSENCE_TIMEOUT, ENGINE_RESTART_TIMEOUT};
+
+use crate::{Member, MemberState};
+
+/// An engine that was `Ready`, and is now absent or `Joining`.
+struct Restart {
+    /// Its last announcement.
+    member: Member,
+    deadline: Instant,
+    /// `None` while it is in the member list.
+    absence_deadline: Option<Instant>,
+}
+
+impl Restart {
+    fn get_deadline(&self) -> Instant {
+        self.absence_deadline.map_or(self.deadline, |time| time.min(self.deadline))
+    }
+}
+
+/// Derives the members for `Placement` from those that gossip lists.
+#[derive(Default)]
+pub struct RestartingEngines {
+    members: Vec<Member>,
+    /// By name.
+    restarts: BTreeMap<String, Restart>,
+    /// Until this time, every engine that starts to join counts as restarting.
+    assumption_deadline: Option<Instant>,
+}
+
+impl RestartingEngines {
+    pub fn set_members(&mut self, members: &[Member], now: Instant) {
+        for member in std::mem::replace(&mut self.members, members.to_vec()) {
+            if member.state == MemberState::Ready {
+                self.add_restart(member, now);
+            }
+        }
+        self.update_restarts(now);
+    }
+
+    /// For a process that has restarted itself, and so cannot know which engines were `Ready` before.
+    pub fn assume_restarts(&mut self, now: Instant) {
+        self.assumption_deadline = Some(now + ENGINE_ABSENCE_TIMEOUT);
+        self.update_restarts(now);
+    }
+
+    /// Ends the restarts that have timed out, and returns whether there was one.
+    pub fn expire_restarts(&mut self, now: Instant) -> bool {
+        self.restarts.extract_if(.., |_, restart| restart.get_deadline() <= now).count() > 0
+    }
+
+    /// Lists each restarting engine as `Ready`, sorted by name.
+    pub fn list_members(&self) -> Vec<Member> {
+        let other_members = self.members.iter().filter(|member| !self.restarts.contains_key(&member.name)).cloned();
+        let restarting_members =
+            self.restarts.values().map(|restart| Member { state: MemberState::Ready, ..restart.member.clone() });
+        let mut members = Vec::from_iter(other_members.chain(restarting_members));
+        members.sort_by(|left, right| left.name.cmp(&right.name));
+        members
+    }
+
+    fn add_restart(&mut self, member: Member, now: Instant) {
+        let deadline = now + ENGINE_RESTART_TIMEOUT;
+        self.restarts.entry(member.name.clone()).or_insert(Restart { member, deadline, absence_deadline: None });
+    }
+
+    fn update_restarts(&mut self, now: Instant) {
+        if self.assumption_deadline.is_some_and(|deadline| now < deadline) {
+            self.members.clone().into_iter().for_each(|member| self.add_restart(member, now));
+        }
+        let members_by_name = BTreeMap::from_iter(self.members.iter().map(|member| (&member.name, member)));
+        self.restarts.retain(|name, restart| match members_by_name.get(name) {
+            Some(&member) => {
+                restart.member.clone_from(member);
+                restart.absence_deadline = None;
+                member.state == MemberState::Joining
+            }
+            None => {
+                restart.absence_deadline.get_or_insert(now + ENGINE_ABSENCE_TIMEOUT);
+                self.members.iter().all(|member| member.address != restart.member.address)
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::MemberState::{Draining, Joining, Ready};
+    use super::*;
+
+    /// Takes the state of engine `a` in consecutive lists, each with the time until the next. Returns its state for placement.
+    fn find_final_state(
+        mut engines: RestartingEngines,
+        start: Instant,
+        steps: &[(Option<MemberState>, Duration)],
+    ) -> Option<MemberState> {
+        let mut now = start;
+        for &(state, duration) in steps {
+            let name = "a".to_owned();
+            let (zone, machine, address) = Default::default();
+            engines.set_members(state.map(|state| Member { name, zone, machine, address, state }).as_slice(), now);
+            now += duration;
+            engines.expire_restarts(now);
+        }
+        engines.list_members().first().map(|member| member.state)
+    }
+
+    #[test]
+    fn list_an_engine_as_ready_until_its_restart_times_out() {
+        let second = Duration::from_secs(1);
+        let was_ready = (Some(Ready), second);
+        for (steps, expected_state) in [
+            (&[was_ready, (None, second)][..], Some(Ready)),
+            (&[was_ready, (None, ENGINE_ABSENCE_TIMEOUT)], None),
+            (&[was_ready, (None, second), (Some(Joining), ENGINE_ABSENCE_TIMEOUT)], Some(Ready)),
+            (&[was_ready, (Some(Joining), ENGINE_RESTART_TIMEOUT), (Some(Joining), second)], Some(Joining)),
+            (&[was_ready, (Some(Joining), ENGINE_RESTART_TIMEOUT - second), (None, second)], None),
+            (&[was_ready, (Some(Draining), second)], Some(Draining)),
+            (&[was_ready, (Some(Draining), second), (None, second)], None),
+            (&[(Some(Joining), second)], Some(Joining)),
+        ] {
+            assert_eq!(find_final_state(Default::default(), Instant::now(), steps), expected_state, "{steps:?}");
+        }
+    }
+
+    #[test]
+    fn assume_a_restart_only_of_the_engines_that_join_soon() {
+        let second = Duration::from_secs(1);
+        for (delay, expected_state) in [(second, Ready), (ENGINE_ABSENCE_TIMEOUT, Joining)] {
+            let (mut engines, now) = (RestartingEngines::default(), Instant::now());
+            engines.assume_restarts(now);
+            let state = find_final_state(engines, now, &[(None, delay), (Some(Joining), second)]);
+            assert_eq!(state, Some(expected_state));
+        }
+    }
+}
