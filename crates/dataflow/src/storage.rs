@@ -99,6 +99,11 @@ impl StoredIndex {
         self.definition.key == other.definition.key
     }
 
+    /// Returns false if the position of a row is just its id.
+    pub fn is_ordered(&self) -> bool {
+        !self.definition.get_order().0.is_empty()
+    }
+
     /// Returns whether every row has an entry.
     pub fn has_all_rows(&self) -> bool {
         self.definition.has_all_rows()

@@ -33,6 +33,12 @@ pub struct LaneConfig {
     pub nice_increment: i32,
 }
 
+/// Returns how many files the process may have open.
+pub fn get_descriptor_limit() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+}
+
 /// Holds an exclusive lock on its directory. Dropping it waits for the submitted jobs.
 pub struct DirectoryDisk {
     directory: Arc<Directory>,
@@ -100,6 +106,13 @@ impl Disk for DirectoryDisk {
 impl FileReader for File {
     fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(bytes, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn try_read_cached_range(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        let length = bytes.len();
+        let buffers = &mut [io::IoSliceMut::new(bytes)];
+        rustix::io::preadv2(self, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT) == Ok(length)
     }
 }
 
@@ -238,18 +251,22 @@ impl FileSystem for Directory {
         Ok(bytes)
     }
 
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        let file = self.open_for_reading(name)?;
+        // An update of the access time could make `try_read_cached_range` wait for the file system's journal. Only the
+        // file's owner may prevent it.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
+        Ok(Arc::new(file))
+    }
+
     #[cfg(target_os = "linux")]
-    fn try_read_cached_file(&self, name: &str, offset: u64, length: usize) -> Option<Vec<u8>> {
+    fn try_open_cached_file(&self, name: &str) -> Option<Arc<dyn FileReader>> {
         use rustix::fs::{Mode, OFlags, ResolveFlags};
 
-        // An update of the access time could wait for the file system's journal.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
         let file = rustix::fs::openat2(&self.handle, name, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
-        let file = self.limit_read_ahead(file.into()).ok()?;
-        let mut bytes = vec![0; length];
-        let buffers = &mut [io::IoSliceMut::new(&mut bytes)];
-        let read_length = rustix::io::preadv2(&file, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT).ok()?;
-        (read_length == length).then_some(bytes)
+        Some(Arc::new(self.limit_read_ahead(file.into()).ok()?))
     }
 
     #[cfg(target_os = "linux")]
@@ -318,8 +335,9 @@ mod tests {
         // Some file systems, such as tmpfs, refuse every read that must not wait.
         let file = File::open(root.path().join("file")).unwrap();
         let is_supported = preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], 0, ReadWriteFlags::NOWAIT).is_ok();
-        assert_eq!(directory.try_read_cached_file("file", 2, 4), is_supported.then(|| b"cdef".to_vec()));
-        assert_eq!(directory.try_read_cached_file("file", 2, 5), None);
-        assert_eq!(directory.try_read_cached_file("absent", 0, 1), None);
+        let (reader, mut bytes) = (directory.open_file("file").unwrap(), [0; 4]);
+        assert_eq!(reader.try_read_cached_range(2, &mut bytes).then_some(&bytes), is_supported.then_some(b"cdef"));
+        assert!(!reader.try_read_cached_range(2, &mut [0; 5]));
+        assert!(directory.try_open_cached_file("absent").is_none());
     }
 }

@@ -4,9 +4,9 @@ mod directory;
 mod memory;
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
-pub use directory::{DirectoryConfig, DirectoryDisk, LaneConfig};
+pub use directory::{DirectoryConfig, DirectoryDisk, LaneConfig, get_descriptor_limit};
 pub use memory::{DiskLimits, MemoryDisk};
 
 /// A flat directory. Every change is durable when its method returns, unless [`DirectoryConfig::is_durable`] is false.
@@ -21,9 +21,13 @@ pub trait FileSystem {
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
 
-    /// Reads exactly `length` bytes at `offset` from the kernel's cache. Returns `None` instead of waiting for the disk, and
-    /// after any error, which `read_file` then reports.
-    fn try_read_cached_file(&self, _name: &str, _offset: u64, _length: usize) -> Option<Vec<u8>> {
+    /// Opens an existing file for many reads.
+    fn open_file(&self, _name: &str) -> io::Result<Arc<dyn FileReader>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns `None` instead of waiting for the disk, and after any error, which `open_file` then reports.
+    fn try_open_cached_file(&self, _name: &str) -> Option<Arc<dyn FileReader>> {
         None
     }
 
@@ -67,6 +71,12 @@ pub type Job = Box<dyn FnOnce(&dyn FileSystem) + Send>;
 pub trait FileReader: Send + Sync {
     /// Fills `bytes` from `offset` on, and blocks meanwhile. Fails if the file ends first.
     fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+
+    /// Fills `bytes` from the kernel's cache. Returns false instead of waiting for the disk, and after any error, which
+    /// `read_range` then reports.
+    fn try_read_cached_range(&self, _offset: u64, _bytes: &mut [u8]) -> bool {
+        false
+    }
 }
 
 pub trait Disk: Send {

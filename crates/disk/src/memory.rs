@@ -54,7 +54,7 @@ impl MemoryDisk {
         job(self);
     }
 
-    /// Decides whether `try_read_cached_file` succeeds. By default it does not.
+    /// Decides whether `try_open_cached_file` and `try_read_cached_range` succeed. By default they do not.
     pub fn set_files_cached(&self, are_files_cached: bool) {
         self.lock_state().are_files_cached = are_files_cached;
     }
@@ -173,6 +173,12 @@ impl FileReader for MemoryFile {
     fn read_range(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         self.disk.read_file(&self.name, offset, bytes.len() as u64)?.as_slice().read_exact(bytes)
     }
+
+    fn try_read_cached_range(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        let state = self.disk.lock_state();
+        let file = state.files.get(&self.name).filter(|_| state.are_files_cached);
+        file.and_then(|file| file.get(offset as usize..)?.read_exact(bytes).ok()).is_some()
+    }
 }
 
 impl FileSystem for MemoryDisk {
@@ -197,10 +203,14 @@ impl FileSystem for MemoryDisk {
         Ok(bytes)
     }
 
-    fn try_read_cached_file(&self, name: &str, offset: u64, length: usize) -> Option<Vec<u8>> {
-        let state = self.lock_state();
-        let bytes = state.files.get(name).filter(|_| state.are_files_cached)?;
-        Some(bytes.get(offset as usize..)?.get(..length)?.to_vec())
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        self.get_file_bytes(name)?;
+        Ok(Arc::new(MemoryFile { disk: self.clone(), name: name.to_owned() }))
+    }
+
+    fn try_open_cached_file(&self, name: &str) -> Option<Arc<dyn FileReader>> {
+        let are_files_cached = self.lock_state().are_files_cached;
+        self.open_file(name).ok().filter(|_| are_files_cached)
     }
 
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {

@@ -375,6 +375,7 @@ fn create_small_store_config() -> StoreConfig {
     StoreConfig {
         block_bytes: 128,
         cache_bytes: 4096,
+        open_file_count_max: 8,
         sorted_bytes_max: 1024,
         small_layer_bytes_max: 256,
         merged_bytes_max: 2048,

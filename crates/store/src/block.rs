@@ -1,7 +1,7 @@
 //! Sequences of keys and values.
 //!
-//! An entry is `varint(key length) varint(value length) key value`. A block on disk is either a zero byte and the entries,
-//! or `varint(length of the entries)` and the entries in LZ4's block format.
+//! An entry is `varint(key length) varint(value length) key value`. A block on disk is a zero byte and the entries.
+//! Protocol version 12 also wrote `varint(length of the entries)` and the entries in LZ4's block format.
 
 use integer_encoding::VarInt;
 
@@ -9,7 +9,7 @@ use integer_encoding::VarInt;
 const COMPRESSION_RATIO_MAX: usize = 255;
 
 #[derive(Clone, Copy)]
-struct EntrySpan {
+pub(crate) struct EntrySpan {
     key_start: usize,
     key_length: u32,
     value_length: u32,
@@ -29,39 +29,59 @@ pub(crate) struct Block {
 }
 
 impl EntrySpan {
+    /// Returns the entry that starts at `offset`, unless it exceeds `bytes`.
     #[inline]
-    fn get_key(self, bytes: &[u8]) -> &[u8] {
+    pub fn parse(bytes: &[u8], offset: usize) -> Option<Self> {
+        let mut remainder = &bytes[offset..];
+        let key_length = take_varint(&mut remainder)?.try_into().ok()?;
+        let value_length = take_varint(&mut remainder)?.try_into().ok()?;
+        let span = Self { key_start: bytes.len() - remainder.len(), key_length, value_length };
+        (span.get_end() <= bytes.len()).then_some(span)
+    }
+
+    #[inline]
+    pub fn get_key(self, bytes: &[u8]) -> &[u8] {
         &bytes[self.key_start..][..self.key_length as usize]
+    }
+
+    #[inline]
+    pub fn get_entry(self, bytes: &[u8]) -> Entry<'_> {
+        let (key, value) = bytes[self.key_start..self.get_end()].split_at(self.key_length as usize);
+        Entry { key, value }
+    }
+
+    #[inline]
+    pub fn get_end(self) -> usize {
+        self.key_start + self.key_length as usize + self.value_length as usize
+    }
+}
+
+/// Returns the entries of a block on disk.
+pub(crate) fn decompress_entries(mut encoded: &[u8]) -> Option<Vec<u8>> {
+    match take_varint(&mut encoded)? {
+        0 => Some(encoded.to_vec()),
+        length if length > encoded.len() * COMPRESSION_RATIO_MAX => None,
+        length => lz4_flex::block::decompress(encoded, length).ok(),
     }
 }
 
 impl Block {
-    pub fn decode(mut encoded: &[u8]) -> Option<Self> {
-        let bytes = match take_varint(&mut encoded)? {
-            0 => encoded.to_vec(),
-            length if length > encoded.len() * COMPRESSION_RATIO_MAX => return None,
-            length => lz4_flex::block::decompress(encoded, length).ok()?,
-        };
-        let mut spans = Vec::with_capacity(bytes.len() / 64);
-        let mut remainder = bytes.as_slice();
-        while !remainder.is_empty() {
-            let key_length = take_varint(&mut remainder)?.try_into().ok()?;
-            let value_length = take_varint(&mut remainder)?.try_into().ok()?;
-            spans.push(EntrySpan { key_start: bytes.len() - remainder.len(), key_length, value_length });
-            remainder.split_off(..key_length as usize + value_length as usize)?;
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        let bytes = decompress_entries(encoded)?;
+        let mut spans = Vec::with_capacity(bytes.len() / 40);
+        let mut offset = 0;
+        while offset < bytes.len() {
+            let span = EntrySpan::parse(&bytes, offset)?;
+            spans.push(span);
+            offset = span.get_end();
         }
         Some(Self { bytes, spans })
     }
 
     /// Appends the entries to `output` in the order of their `push_entry` calls.
-    pub fn encode(&self, is_compressed: bool, output: &mut Vec<u8>) {
-        if is_compressed && !self.bytes.is_empty() {
-            append_varint(output, self.bytes.len());
-            output.extend_from_slice(&lz4_flex::block::compress(&self.bytes));
-        } else {
-            output.push(0);
-            output.extend_from_slice(&self.bytes);
-        }
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.push(0);
+        output.extend_from_slice(&self.bytes);
     }
 
     #[inline]
@@ -88,14 +108,26 @@ impl Block {
 
     #[inline]
     pub fn get_entry(&self, index: usize) -> Option<Entry<'_>> {
-        let span = self.spans.get(index)?;
-        let (key, remainder) = self.bytes[span.key_start..].split_at(span.key_length as usize);
-        Some(Entry { key, value: &remainder[..span.value_length as usize] })
+        Some(self.spans.get(index)?.get_entry(&self.bytes))
     }
 
     /// Returns the index of the first entry at or after `key`.
     pub fn find_index(&self, key: &[u8]) -> usize {
         self.spans.partition_point(|span| span.get_key(&self.bytes) < key)
+    }
+
+    /// As `find_index`, and faster if the result is `expected_index`.
+    #[inline]
+    pub fn find_index_near(&self, key: &[u8], expected_index: usize) -> usize {
+        let is_below = |span: &EntrySpan| span.get_key(&self.bytes) < key;
+        let (lower, upper) = self.spans.split_at(expected_index);
+        if upper.first().is_some_and(is_below) {
+            expected_index + 1 + upper[1..].partition_point(is_below)
+        } else if lower.last().is_none_or(is_below) {
+            expected_index
+        } else {
+            lower.partition_point(is_below)
+        }
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -146,7 +178,12 @@ mod tests {
                 block.push_entry(Entry { key: &[length], value: &b"value".repeat(usize::from(length) * 3) });
             }
             let mut encoded = Vec::new();
-            block.encode(is_compressed, &mut encoded);
+            if is_compressed && !block.bytes.is_empty() {
+                append_varint(&mut encoded, block.bytes.len());
+                encoded.extend(lz4_flex::block::compress(&block.bytes));
+            } else {
+                block.encode(&mut encoded);
+            }
             assert_eq!(Block::decode(&encoded).unwrap().bytes, block.bytes);
             let start = random.random_range(0..encoded.len());
             encoded.splice(start..=start, vec![random.random::<u8>(); random.random_range(0..12)]);

@@ -2,17 +2,23 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use livejoin_disk::{DirectoryConfig, DirectoryDisk, LaneConfig};
+use livejoin_disk::{DirectoryConfig, DirectoryDisk, LaneConfig, get_descriptor_limit};
 
 use crate::StoreMetrics;
 
-/// journal/engine-store.md gives the measurements behind the defaults.
+/// Run files may take one part in this many of the process's descriptors.
+const DESCRIPTOR_SHARE_DIVISOR: usize = 4;
+const OPEN_FILE_COUNT_MAX: usize = 4096;
+
+/// journal/engine-store.md and journal/store-reads.md give the measurements behind the defaults.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
-    /// The size of a block before compression.
+    /// The largest size of a block with more than two entries.
     pub block_bytes: usize,
-    /// The memory for decoded blocks.
+    /// The memory for the inner blocks of runs.
     pub cache_bytes: usize,
+    /// The files whose descriptors stay open for later reads.
+    pub open_file_count_max: usize,
     /// The bytes of rows that one job sorts in memory.
     pub sorted_bytes_max: usize,
     /// A merge always rewrites a top layer up to this size, so that a small input has one layer.
@@ -39,8 +45,9 @@ pub struct StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            block_bytes: 16 << 10,
+            block_bytes: 4 << 10,
             cache_bytes: 16 << 20,
+            open_file_count_max: (get_descriptor_limit() / DESCRIPTOR_SHARE_DIVISOR).min(OPEN_FILE_COUNT_MAX),
             sorted_bytes_max: 32 << 20,
             small_layer_bytes_max: 32 << 10,
             merged_bytes_max: 16 << 20,

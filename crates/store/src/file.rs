@@ -1,15 +1,13 @@
 //! The files that hold runs: a header, followed by blocks.
-//!
-//! No descriptor stays open. Opening a file for each read costs far less than decoding its block.
 
 use std::cell::Cell;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
-use livejoin_disk::FileSystem;
+use livejoin_disk::{FileReader, FileSystem};
 use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,6 +23,8 @@ const FILE_NAME_PREFIX: &str = "runs-";
 const WRITE_CHUNK_BYTES: usize = 1 << 20;
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 const CACHE_SHARD_COUNT: usize = 8;
+const SYSTEM_CALL_FUEL: usize = 16;
+const BYTES_PER_FUEL: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockPointer {
@@ -32,6 +32,16 @@ pub(crate) struct BlockPointer {
     pub length: u32,
     pub checksum: u64,
 }
+
+impl BlockPointer {
+    #[inline]
+    pub fn get_end(self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// By file number. Opening a file costs several times as much as reading a leaf.
+type OpenFiles = Cache<u64, Arc<dyn FileReader>, UnitWeighter, FxBuildHasher>;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct BlockAddress {
@@ -53,30 +63,40 @@ pub(crate) struct SharedState {
     pub config: StoreConfig,
     pub next_file_number: AtomicU64,
     /// Makes long jobs fail, so that the process can exit.
-    pub is_stopping: AtomicBool,
+    is_stopping: AtomicBool,
     /// The bytes of the id sets that layers have loaded.
     pub id_bytes: Arc<AtomicU64>,
     cache: Cache<BlockAddress, Arc<Block>, BlockWeighter, FxBuildHasher>,
+    open_files: Arc<OpenFiles>,
     unused_files: mpsc::Sender<u64>,
 }
 
 impl SharedState {
     /// `unused_files` receives the number of each file that nothing refers to any more.
     pub fn new(config: StoreConfig, unused_files: mpsc::Sender<u64>) -> Self {
-        let options = OptionsBuilder::new()
-            .shards(CACHE_SHARD_COUNT)
-            .estimated_items_capacity(config.cache_bytes / config.block_bytes + 1)
-            .weight_capacity(config.cache_bytes as u64)
-            .build()
-            .expect("both capacities are set");
+        let create_options = |item_count: usize, weight: usize| {
+            let mut builder = OptionsBuilder::new();
+            builder.shards(CACHE_SHARD_COUNT).estimated_items_capacity(item_count).weight_capacity(weight as u64);
+            builder.build().expect("both capacities are set")
+        };
+        let options = create_options(config.cache_bytes / config.block_bytes + 1, config.cache_bytes);
+        let file_options = create_options(config.open_file_count_max + 1, config.open_file_count_max);
+        let open_files = Cache::with_options(file_options, UnitWeighter, FxBuildHasher, DefaultLifecycle::default());
         Self {
             config,
             next_file_number: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             id_bytes: Arc::default(),
             cache: Cache::with_options(options, BlockWeighter, FxBuildHasher, DefaultLifecycle::default()),
+            open_files: Arc::new(open_files),
             unused_files,
         }
+    }
+
+    /// Makes long jobs fail, and closes all files. A simulated file refers to its disk, whose queued jobs refer to this state.
+    pub fn stop_jobs(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.open_files.clear();
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
@@ -89,9 +109,20 @@ impl SharedState {
 pub(crate) struct JobContext<'a> {
     pub file_system: &'a dyn FileSystem,
     pub shared: &'a SharedState,
-    /// Present on the thread that polls the store: how many more blocks it may read from the kernel's cache. Any other block
-    /// that the store has not cached is [`StoreError::NotCached`] there.
-    pub immediate_block_budget: Option<&'a Cell<usize>>,
+    /// Present on the thread that polls the store: how much more work the read may do. A block that neither the store nor the
+    /// kernel has cached is [`StoreError::NotCached`] there.
+    pub immediate_fuel: Option<&'a Cell<usize>>,
+}
+
+impl JobContext<'_> {
+    /// Fails on the polling thread if less than `amount` is left.
+    #[inline]
+    pub fn consume_fuel(self, amount: usize) -> Result<()> {
+        let Some(fuel) = self.immediate_fuel else { return Ok(()) };
+        let Some(remainder) = fuel.get().checked_sub(amount) else { return Err(StoreError::NotCached) };
+        fuel.set(remainder);
+        Ok(())
+    }
 }
 
 /// Dropping it schedules the deletion of the file.
@@ -99,6 +130,7 @@ pub(crate) struct RunFile {
     pub number: u64,
     /// Set once the file is complete.
     length: OnceLock<u64>,
+    open_files: Weak<OpenFiles>,
     unused_files: mpsc::Sender<u64>,
     metrics: StoreMetrics,
 }
@@ -106,7 +138,8 @@ pub(crate) struct RunFile {
 impl RunFile {
     pub fn new(number: u64, shared: &SharedState) -> Self {
         let metrics = shared.config.metrics.clone();
-        Self { number, length: OnceLock::new(), unused_files: shared.unused_files.clone(), metrics }
+        let open_files = Arc::downgrade(&shared.open_files);
+        Self { number, length: OnceLock::new(), open_files, unused_files: shared.unused_files.clone(), metrics }
     }
 
     pub fn set_length(&self, length: u64) {
@@ -121,48 +154,67 @@ impl RunFile {
 
     pub fn read_cached_block(&self, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
         let address = BlockAddress { file_number: self.number, offset: pointer.offset };
-        let cache = &context.shared.cache;
-        let Some(budget) = context.immediate_block_budget else {
-            return cache.get_or_insert_with(&address, || {
-                self.metrics.block_reads.inc();
-                self.read_block(pointer, context)
-            });
-        };
-        if let Some(block) = cache.get(&address) {
+        if let Some(block) = context.shared.cache.get(&address) {
             return Ok(block);
         }
-        let block = self.read_block_without_waiting(pointer, budget, context)?;
-        cache.insert(address, block.clone());
+        let mut bytes = vec![0; pointer.length as usize];
+        self.read_range(&*self.open_reader(context)?, pointer.offset, &mut bytes, context)?;
+        let block = self.decode_block(pointer, &bytes)?;
+        context.shared.cache.insert(address, block.clone());
         Ok(block)
     }
 
-    fn read_block_without_waiting(
-        &self,
-        pointer: BlockPointer,
-        budget: &Cell<usize>,
-        context: JobContext<'_>,
-    ) -> Result<Arc<Block>> {
-        // The block of a large row counts as several.
-        let block_count = (pointer.length as usize).div_ceil(context.shared.config.block_bytes);
-        budget.set(budget.get().checked_sub(block_count).ok_or(StoreError::NotCached)?);
+    pub fn open_reader(&self, context: JobContext<'_>) -> Result<Arc<dyn FileReader>> {
+        if let Some(reader) = context.shared.open_files.get(&self.number) {
+            return Ok(reader);
+        }
         let file_name = format_file_name(self.number);
-        let bytes = context.file_system.try_read_cached_file(&file_name, pointer.offset, pointer.length as usize);
-        let bytes = bytes.ok_or(StoreError::NotCached)?;
+        let reader = match context.immediate_fuel {
+            Some(_) => context.file_system.try_open_cached_file(&file_name).ok_or(StoreError::NotCached)?,
+            None => {
+                context.file_system.open_file(&file_name).map_err(|source| StoreError::Read { file_name, source })?
+            }
+        };
+        context.shared.open_files.insert(self.number, reader.clone());
+        Ok(reader)
+    }
+
+    /// `reader` must be that of this file.
+    pub fn read_range(
+        &self,
+        reader: &dyn FileReader,
+        offset: u64,
+        bytes: &mut [u8],
+        context: JobContext<'_>,
+    ) -> Result<()> {
+        context.consume_fuel(SYSTEM_CALL_FUEL + bytes.len() / BYTES_PER_FUEL)?;
+        if context.immediate_fuel.is_some() {
+            reader.try_read_cached_range(offset, bytes).then_some(()).ok_or(StoreError::NotCached)?;
+        } else {
+            let create_error = |source| StoreError::Read { file_name: format_file_name(self.number), source };
+            reader.read_range(offset, bytes).map_err(create_error)?;
+        }
         self.metrics.block_reads.inc();
         self.metrics.read_bytes.inc_by(bytes.len() as u64);
-        self.decode_block(pointer, &bytes)
+        Ok(())
     }
 
     pub fn read_block(&self, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
         self.decode_block(pointer, &self.read_bytes(pointer.offset, pointer.length.into(), context)?)
     }
 
-    pub fn create_corruption_error(&self, pointer: BlockPointer) -> StoreError {
-        StoreError::Corrupt { file_name: format_file_name(self.number), offset: pointer.offset }
+    pub fn create_corruption_error(&self, offset: u64) -> StoreError {
+        StoreError::Corrupt { file_name: format_file_name(self.number), offset }
+    }
+
+    /// Returns the block with which `bytes` start.
+    pub fn verify_block<'a>(&self, pointer: BlockPointer, bytes: &'a [u8]) -> Result<&'a [u8]> {
+        let verified = bytes.get(..pointer.length as usize).filter(|bytes| xxh3_64(bytes) == pointer.checksum);
+        verified.ok_or_else(|| self.create_corruption_error(pointer.offset))
     }
 
     fn read_bytes(&self, offset: u64, length: u64, context: JobContext<'_>) -> Result<Vec<u8>> {
-        if context.immediate_block_budget.is_some() {
+        if context.immediate_fuel.is_some() {
             return Err(StoreError::NotCached);
         }
         let file_name = format_file_name(self.number);
@@ -174,8 +226,8 @@ impl RunFile {
 
     /// `bytes` start at the block, and may extend beyond it.
     fn decode_block(&self, pointer: BlockPointer, bytes: &[u8]) -> Result<Arc<Block>> {
-        let verified = bytes.get(..pointer.length as usize).filter(|bytes| xxh3_64(bytes) == pointer.checksum);
-        verified.and_then(Block::decode).map(Arc::new).ok_or_else(|| self.create_corruption_error(pointer))
+        let block = Block::decode(self.verify_block(pointer, bytes)?);
+        block.map(Arc::new).ok_or_else(|| self.create_corruption_error(pointer.offset))
     }
 }
 
@@ -185,6 +237,8 @@ impl Drop for RunFile {
             self.metrics.disk_bytes.dec_by(length as i64);
             self.metrics.files.dec();
         }
+        // An open descriptor would keep the space of the deleted file.
+        self.open_files.upgrade().into_iter().for_each(|files| _ = files.remove(&self.number));
         _ = self.unused_files.send(self.number);
     }
 }
@@ -198,7 +252,7 @@ pub(crate) struct ReadAheadBuffer {
 
 impl ReadAheadBuffer {
     pub fn read_block(&mut self, file: &RunFile, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
-        let end = pointer.offset.saturating_add(pointer.length.into());
+        let end = pointer.get_end();
         if pointer.offset < self.offset || end - self.offset > self.bytes.len() as u64 {
             self.bytes = file.read_bytes(pointer.offset, READ_AHEAD_BYTES.max(pointer.length.into()), context)?;
             self.offset = pointer.offset;
@@ -210,16 +264,15 @@ impl ReadAheadBuffer {
 pub(crate) struct FileWriter<'a> {
     pub file: Arc<RunFile>,
     pub context: JobContext<'a>,
-    is_compressed: bool,
     written_bytes: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> FileWriter<'a> {
-    pub fn new(is_compressed: bool, context: JobContext<'a>) -> Self {
+    pub fn new(context: JobContext<'a>) -> Self {
         let number = context.shared.next_file_number.fetch_add(1, Ordering::Relaxed);
         let buffer = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        Self { file: Arc::new(RunFile::new(number, context.shared)), context, is_compressed, written_bytes: 0, buffer }
+        Self { file: Arc::new(RunFile::new(number, context.shared)), context, written_bytes: 0, buffer }
     }
 
     pub fn append_block(&mut self, block: &Block) -> Result<BlockPointer> {
@@ -227,7 +280,7 @@ impl<'a> FileWriter<'a> {
             self.flush_buffer()?;
         }
         let start = self.buffer.len();
-        block.encode(self.is_compressed, &mut self.buffer);
+        block.encode(&mut self.buffer);
         let bytes = &self.buffer[start..];
         Ok(BlockPointer {
             offset: self.written_bytes + start as u64,

@@ -21,7 +21,7 @@ use crate::layer::{IndexRun, Layers};
 use crate::layout::{EntryEncoder, KeyedRow, Layout, get_row_id};
 use crate::load::{WrittenChunk, stack_chunks, write_chunk};
 use crate::merged_cursor::MergedCursor;
-use crate::run::{Run, RunCursor};
+use crate::run::RunCursor;
 
 /// Distinguishes the changes of one `ChangeLayer`, in the order of their arrival. It follows the key of each entry.
 type ChangeNumber = u32;
@@ -96,15 +96,15 @@ pub(crate) struct ChangeLayer {
 }
 
 impl ChangeLayer {
-    pub fn get_run(&self, index: &StoredIndex) -> Run {
+    pub fn get_run(&self, index: &StoredIndex) -> IndexRun {
         let run = self.runs.iter().find(|run| run.fingerprint == index.get_fingerprint());
-        run.expect("a history is read only by the indexes of its layout").run.clone()
+        run.expect("a history is read only by the indexes of its layout").clone()
     }
 }
 
 fn write_changes(parts: &[Bytes], layout: &Layout, context: JobContext<'_>) -> Result<ChangeLayer> {
     let changes = || parts.iter().flat_map(|part| ChangeReader::new(part)).zip(0 as ChangeNumber..);
-    let mut file = FileWriter::new(false, context);
+    let mut file = FileWriter::new(context);
     let mut encoder = EntryEncoder::default();
     let mut row_buffer = Vec::new();
     let mut runs = Vec::new();
@@ -116,7 +116,7 @@ fn write_changes(parts: &[Bytes], layout: &Layout, context: JobContext<'_>) -> R
                 entries.push_entry(Entry { key: &[key, &number.to_be_bytes()].concat(), value });
             }
         }
-        let run = MergedCursor::from_iter([RunCursor::from_entries(entries, &[])]).write_run(&mut file)?.run;
+        let run = MergedCursor::from_iter([RunCursor::from_entries(entries)]).write_run(&mut file)?.run;
         runs.push(IndexRun::new(index, run));
     }
     file.finish_file()?;

@@ -1,7 +1,6 @@
 //! Runs work on the disk's threads, and collects the results in the order of their completion.
 
 use std::cell::Cell;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use livejoin_data::InputId;
@@ -73,18 +72,14 @@ impl Jobs {
         self.disk.submit_job(
             lane,
             Box::new(move |file_system| {
-                _ = sender.send(job(JobContext { file_system, shared: &shared, immediate_block_budget: None }))
+                _ = sender.send(job(JobContext { file_system, shared: &shared, immediate_fuel: None }))
             }),
         );
     }
 
     /// Returns a context for work on the caller's thread.
-    pub fn create_nonblocking_context<'a>(&'a self, block_budget: &'a Cell<usize>) -> JobContext<'a> {
-        JobContext {
-            file_system: self.disk.get_file_system(),
-            shared: &self.shared,
-            immediate_block_budget: Some(block_budget),
-        }
+    pub fn create_nonblocking_context<'a>(&'a self, fuel: &'a Cell<usize>) -> JobContext<'a> {
+        JobContext { file_system: self.disk.get_file_system(), shared: &self.shared, immediate_fuel: Some(fuel) }
     }
 
     pub fn take_completion(&self) -> Option<Completion> {
@@ -94,6 +89,6 @@ impl Jobs {
 
 impl Drop for Jobs {
     fn drop(&mut self) {
-        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        self.shared.stop_jobs();
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{Block, Entry};
 use crate::error::Result;
 use crate::file::{FileWriter, JobContext};
-use crate::layout::{EntryEncoder, KeyedRow, get_key_prefix, get_row_id};
+use crate::layout::{EntryEncoder, KeyedRow, get_row_id};
 use crate::merged_cursor::MergedCursor;
 use crate::run::{Run, RunCursor, RunWriter};
 
@@ -128,27 +128,17 @@ impl Layer {
         self.runs.lock().expect("no code panics under the lock")
     }
 
+    pub fn has_run(&self, index: &StoredIndex) -> bool {
+        self.lock_runs().iter().any(|run| run.fingerprint == index.get_fingerprint())
+    }
+
     pub fn find_run(&self, index: &StoredIndex) -> Option<IndexRun> {
         self.lock_runs().iter().find(|run| run.fingerprint == index.get_fingerprint()).cloned()
     }
 
-    /// Returns a cursor at the first entry of `index` at or after `start`. It may end with the index key of `start`.
-    pub fn seek_entry(&self, index: &StoredIndex, start: &[u8], context: JobContext<'_>) -> Result<RunCursor> {
-        let Some(IndexRun { kind, run, .. }) = self.find_run(index) else {
-            return RunCursor::seek(self.get_or_build_run(index, context)?, start, context);
-        };
-        if kind != RunKind::Shared {
-            return RunCursor::seek(run, start, context);
-        }
-        let prefix = get_key_prefix(start);
-        let mut encoder = EntryEncoder::default();
-        let mut entries = Block::default();
-        let mut cursor = RunCursor::seek(run, prefix, context)?;
-        while let Some(entry) = cursor.get_entry().filter(|entry| entry.key.starts_with(prefix)) {
-            encoder.push_row(index, KeyedRow::decode(entry.value), &mut entries);
-            cursor.advance(context)?;
-        }
-        Ok(RunCursor::from_entries(entries, start))
+    /// Returns a run that has the rows of `index`, and may be shared.
+    pub fn get_or_build_readable_run(&self, index: &StoredIndex, context: JobContext<'_>) -> Result<IndexRun> {
+        self.find_run(index).map_or_else(|| Ok(IndexRun::new(index, self.get_or_build_run(index, context)?)), Ok)
     }
 
     /// Returns a run in the order of `index`.
@@ -212,7 +202,7 @@ pub(crate) fn sort_row_ids(mut ids: Vec<RowId>) -> RunCursor {
         key[1..].copy_from_slice(&id.to_be_bytes());
         entries.push_entry(Entry { key: &key, value: &[] });
     }
-    RunCursor::from_entries(entries, &[])
+    RunCursor::from_entries(entries)
 }
 
 pub(crate) fn write_id_run(mut ids: Vec<RowId>, file: &mut FileWriter<'_>) -> Result<Run> {
@@ -234,18 +224,17 @@ fn sort_run(source: &Run, index: &StoredIndex, context: JobContext<'_>) -> Resul
     while let Some(entry) = cursor.get_entry() {
         encoder.push_row(index, KeyedRow::decode(entry.value), &mut entries);
         if entries.get_entry_bytes() >= context.shared.config.sorted_bytes_max {
-            spilled_runs
-                .push(write_run_file(vec![RunCursor::from_entries(std::mem::take(&mut entries), &[])], context)?);
+            spilled_runs.push(write_run_file(vec![RunCursor::from_entries(std::mem::take(&mut entries))], context)?);
         }
         cursor.advance(context)?;
     }
     let mut cursors = spilled_runs.into_iter().map(|run| RunCursor::scan(run, context)).collect::<Result<Vec<_>>>()?;
-    cursors.push(RunCursor::from_entries(entries, &[]));
+    cursors.push(RunCursor::from_entries(entries));
     write_run_file(cursors, context)
 }
 
 fn write_run_file(cursors: Vec<RunCursor>, context: JobContext<'_>) -> Result<Run> {
-    let mut file = FileWriter::new(true, context);
+    let mut file = FileWriter::new(context);
     let run = MergedCursor::from_iter(cursors).write_run(&mut file)?.run;
     file.finish_file()?;
     Ok(run)

@@ -33,7 +33,8 @@ impl RowFormat {
 pub(crate) struct Layout {
     pub source: StoredLayout,
     pub format: RowFormat,
-    /// Those with all rows come first. There is at least one, so that any other index can be built from it.
+    /// Those with all rows come first. There is at least one, so that any other index can be built from it. Of those,
+    /// the ordered ones come first, since the others can share their runs without computing sort keys.
     pub indexes: Vec<StoredIndex>,
 }
 
@@ -43,7 +44,7 @@ impl Layout {
         if !indexes.iter().any(StoredIndex::has_all_rows) {
             indexes.push(source.get_primary_index());
         }
-        indexes.sort_by_key(|index| !index.has_all_rows());
+        indexes.sort_by_key(|index| (!index.has_all_rows(), !index.is_ordered()));
         let format = RowFormat { columns: source.list_columns(), empty_key_id: source.compute_row_id(&[]) };
         Self { source: source.clone(), format, indexes }
     }
@@ -94,6 +95,18 @@ impl EntryEncoder {
         if let Some(entry) = self.encode_row(index, row) {
             entries.push_entry(entry);
         }
+    }
+
+    /// As `push_row`, for an entry of another index with the same key.
+    #[inline]
+    pub fn push_shared_entry(&mut self, index: &StoredIndex, entry: Entry<'_>, entries: &mut Block) {
+        if index.is_ordered() || !index.has_all_rows() {
+            return self.push_row(index, KeyedRow::decode(entry.value), entries);
+        }
+        self.key.clear();
+        self.key.extend_from_slice(get_key_prefix(entry.key));
+        self.key.extend_from_slice(&get_row_id(entry.key).to_be_bytes());
+        entries.push_entry(Entry { key: &self.key, value: entry.value });
     }
 
     /// Returns `None` if `index` omits the row.

@@ -2,7 +2,7 @@
 //!
 //! | Term | Meaning |
 //! | --- | --- |
-//! | block | The unit of reading, compression and checksums. The pointer to a block holds its checksum. |
+//! | block | The unit of reading and of checksums. The pointer to a block holds its checksum. |
 //! | run | An immutable B-tree of blocks: whole rows in the order of one index. |
 //! | layer | A set of rows with a run for each index, and the ids of the rows in lower layers that it replaces or deletes. |
 //! | base | The rows of an input at one version: a stack of layers. Successive bases share their lower layers. |
@@ -17,6 +17,7 @@
 //!
 //! [`Store`] is a deterministic state machine. It reaches storage only through jobs on a [`livejoin_disk::Disk`].
 
+mod base_cursor;
 mod block;
 mod catalog;
 mod config;
@@ -25,6 +26,8 @@ mod file;
 mod history;
 mod index_builds;
 mod jobs;
+mod key_cursor;
+mod key_filter;
 mod layer;
 mod layout;
 mod load;

@@ -198,7 +198,7 @@ pub(crate) fn write_chunk(
     context: JobContext<'_>,
 ) -> Result<WrittenChunk> {
     let changes = NetChanges::new(parts.iter().flat_map(|part| ChangeReader::new(part)), layout);
-    let mut file = FileWriter::new(true, context);
+    let mut file = FileWriter::new(context);
     let layer = LayerRewrite { layout, layers: &[], changes: &changes, replacing_ids: None, is_bottom: true }
         .write_layer(&mut file)?;
     let id_run = (!is_only_chunk).then(|| write_id_run(changes.iter_ids().collect(), &mut file)).transpose()?;
@@ -213,7 +213,7 @@ pub(crate) fn stack_chunks(chunks: Vec<WrittenChunk>, context: JobContext<'_>) -
         if ids.is_empty() {
             return Ok(chunk.layer);
         }
-        let mut file = FileWriter::new(false, context);
+        let mut file = FileWriter::new(context);
         let id_run = write_id_run(ids, &mut file)?;
         file.finish_file()?;
         let layer = Layer::new(chunk.layer.lock_runs().clone(), Some(id_run), chunk.layer.row_id_run.clone());

@@ -23,7 +23,7 @@ use crate::run::{Run, RunCursor};
 
 const LAYER_SIZE_RATIO: u64 = 4;
 /// Indexes with the same key share one run if no key has more blocks than this.
-const SHARED_KEY_BLOCKS_MAX: usize = 2;
+const SHARED_KEY_BLOCKS_MAX: usize = 8;
 /// Rewriting a row in all indexes costs about as much as skipping it this many times.
 const SKIPS_PER_REWRITE: u64 = 16;
 /// Merging a change costs about as much as scanning this many row ids.
@@ -65,7 +65,7 @@ impl<'a> NetChanges<'a> {
             let row = layout.source.select_columns(row, &mut buffer);
             encoder.push_row(index, KeyedRow { primary_key, row }, &mut entries);
         }
-        RunCursor::from_entries(entries, &[])
+        RunCursor::from_entries(entries)
     }
 }
 
@@ -83,8 +83,7 @@ pub(crate) struct LayerRewrite<'a> {
 impl LayerRewrite<'_> {
     /// Returns `None`, and leaves no file, if the layer would neither hold nor hide a row.
     pub fn write_file(&self, context: JobContext<'_>) -> Result<Option<Arc<Layer>>> {
-        // Upper layers hold few of the rows, and are rewritten so often that compression would double the cost of a change.
-        let mut file = FileWriter::new(self.is_bottom, context);
+        let mut file = FileWriter::new(context);
         let layer = self.write_layer(&mut file)?;
         if layer.get_change_count() == 0 {
             return Ok(None);

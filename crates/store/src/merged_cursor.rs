@@ -101,18 +101,6 @@ impl MergedCursor {
         result
     }
 
-    /// Skips the entries below `key`. After an error the cursor must be dropped.
-    pub fn seek_forward(&mut self, key: &[u8], context: JobContext<'_>) -> Result<()> {
-        while let Some(mut source) = self.sources.peek_mut().filter(|source| source.get_entry().key < key) {
-            let result = source.cursor.seek_forward(key, context);
-            if result.is_err() || source.cursor.get_entry().is_none() {
-                PeekMut::pop(source);
-            }
-            result?;
-        }
-        Ok(())
-    }
-
     /// Writes the entries that are not replaced.
     pub fn write_run(mut self, file: &mut FileWriter<'_>) -> Result<WrittenRun> {
         let context = file.context;
@@ -125,6 +113,7 @@ impl MergedCursor {
                 if get_key_prefix(entry.key) != key_prefix {
                     get_key_prefix(entry.key).clone_into(&mut key_prefix);
                     key_bytes = 0;
+                    writer.start_key(&key_prefix)?;
                 }
                 key_bytes += entry.key.len() + entry.value.len();
                 largest_key_bytes = largest_key_bytes.max(key_bytes);

@@ -25,7 +25,7 @@ impl StoreMetrics {
         let registry = registry.sub_registry_with_prefix("livejoin_store");
         for (name, help, counter) in [
             ("reads", "Keys and ranges that were read", &self.reads),
-            ("block_reads", "Blocks that those reads did not find in the block cache", &self.block_reads),
+            ("block_reads", "System calls with which those reads fetched blocks", &self.block_reads),
             ("read_bytes", "Bytes read from files, by reads and by merges", &self.read_bytes),
             ("written_bytes", "Bytes written by loads, merges and compactions", &self.written_bytes),
             ("merges", "Merges of recent changes into a base", &self.merges),

@@ -1,11 +1,13 @@
 //! Answers read requests: at once if the store or the kernel has cached their blocks, and otherwise in batches on the
 //! disk's threads.
 //!
-//! Waking a thread and being woken by it costs more than a read of cached blocks. On a busy machine each wake-up also waits
-//! for a core, while the update that needs the rows holds back the engine's frontier (journal/peak-tail.md).
+//! Even in a burst, handing a read to a thread costs the polling thread about as much as reading cached blocks itself
+//! (journal/store-reads.md). On a busy machine each wake-up also waits for a core, while the update that needs the rows holds
+//! back the engine's frontier (journal/peak-tail.md).
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
@@ -13,32 +15,34 @@ use livejoin_data::{Change, InputId, append_change};
 use livejoin_dataflow::{IndexEntry, ReadRequest, ReadResponse};
 use livejoin_disk::Lane;
 
+use crate::BaseHandle;
+use crate::base_cursor::BaseCursor;
 use crate::error::Result;
 use crate::file::{JobContext, SharedState};
 use crate::jobs::{Completion, Jobs};
-use crate::layer::{Layers, RunKind};
-use crate::layout::{KeyedRow, append_key_prefix, get_key_prefix};
-use crate::merged_cursor::{MergedCursor, MergedEntry};
-use crate::run::RunCursor;
-use crate::{BaseHandle, StoreError};
+use crate::key_cursor::KeyStart;
+use crate::layer::Layers;
+use crate::layout::{KeyedRow, append_key_prefix};
+use crate::merged_cursor::MergedEntry;
 
 /// A job with this many keys takes no further input, so that cold inputs are read in parallel.
 const JOB_KEYS_TARGET: usize = 8;
 const JOB_KEYS_MAX: usize = 128;
 /// While this many jobs have not ended, only urgent reads start. That keeps the threads busy, and their queue short.
 const RUNNING_JOBS_TARGET: usize = 64;
-/// The reads that are not urgent and start in one poll.
+/// The reads that start in one poll.
 const STARTED_READS_MAX: usize = 512;
 /// The rows of a key end after the one that exceeds it, and a response ends after such a key.
 pub(crate) const RESPONSE_BYTES_TARGET: usize = 128 << 10;
-/// The entries that one poll reads from cached blocks itself, and the number of them that a seek in one layer counts as.
-const IMMEDIATE_ENTRIES_MAX: usize = 4096;
-const ENTRIES_PER_SEEK: usize = 8;
-/// The blocks that it reads from the kernel's cache and decodes, at about 20 µs each.
-const IMMEDIATE_BLOCK_COUNT_MAX: usize = 16;
-/// From this many new keys or running jobs on, it answers only the urgent ones itself.
-const BURST_KEY_COUNT_MIN: usize = 256;
-const BURST_JOB_COUNT_MIN: usize = 4;
+/// Decides how many leaves of a large key one system call reads.
+const EXPECTED_ENTRY_BYTES: u64 = 256;
+/// The fuel after which a poll starts no further read. One unit is about 40 ns, the time to copy one entry.
+const POLL_FUEL_TARGET: usize = 4096;
+/// A read that needs more continues in a job.
+const READ_FUEL_MAX: usize = 8192;
+const SEEK_FUEL: usize = 4;
+/// A read that misses the kernel's cache has submitted a request to the disk.
+const MISS_FUEL: usize = 128;
 
 pub(crate) struct Read {
     pub request: ReadRequest,
@@ -54,10 +58,19 @@ pub(crate) struct CompletedRead {
     pub result: Result<ReadResponse>,
 }
 
+/// The reads that one poll has started.
+#[derive(Default)]
+pub(crate) struct ReadRound {
+    read_count: usize,
+    spent_fuel: usize,
+    /// Those that need a job.
+    seeks: Vec<Seek>,
+}
+
 /// The reads that are not in a job.
 #[derive(Default)]
 pub(crate) struct ReadQueue {
-    urgent: Vec<Read>,
+    urgent: VecDeque<Read>,
     /// The other reads that can start, oldest first.
     ordinary: VecDeque<Read>,
     running_job_count: usize,
@@ -75,21 +88,22 @@ pub(crate) struct ReadQueue {
 
 impl ReadQueue {
     pub fn push_read(&mut self, read: Read) {
-        if read.request.is_urgent { self.urgent.push(read) } else { self.ordinary.push_back(read) }
+        if read.request.is_urgent { self.urgent.push_back(read) } else { self.ordinary.push_back(read) }
     }
 
-    /// Returns the reads that may start, the urgent ones first.
-    pub fn take_startable_reads(&mut self) -> Vec<Read> {
-        let mut reads = std::mem::take(&mut self.urgent);
-        if self.has_startable_reads() {
-            let read_count = self.ordinary.len().min(STARTED_READS_MAX).min(self.count_free_reads());
-            reads.extend(self.ordinary.drain(..read_count));
+    /// Returns the next read that may start in `round`, the urgent ones first.
+    pub fn pop_startable_read(&mut self, round: &mut ReadRound) -> Option<Read> {
+        if round.spent_fuel >= POLL_FUEL_TARGET || round.read_count >= STARTED_READS_MAX {
+            return None;
         }
-        reads
+        let has_room = self.running_job_count < RUNNING_JOBS_TARGET && round.read_count < self.count_free_reads();
+        round.read_count += 1;
+        self.urgent.pop_front().or_else(|| self.ordinary.pop_front_if(|_| has_room))
     }
 
     pub fn has_startable_reads(&self) -> bool {
-        !self.ordinary.is_empty() && self.running_job_count < RUNNING_JOBS_TARGET && self.count_free_reads() > 0
+        let has_room = self.running_job_count < RUNNING_JOBS_TARGET && self.count_free_reads() > 0;
+        !self.urgent.is_empty() || (has_room && !self.ordinary.is_empty())
     }
 
     fn count_free_reads(&self) -> usize {
@@ -109,33 +123,37 @@ impl ReadQueue {
         self.waiting.remove(&input).into_iter().flatten().for_each(|read| self.push_read(read));
     }
 
-    /// Submits `reads`, each with the layers of its base. Returns those that have needed no job.
-    pub fn submit_reads(&mut self, reads: Vec<(Read, Layers)>, jobs: &Jobs) -> Vec<CompletedRead> {
-        let mut completed_reads = Vec::new();
-        let mut seeks = Vec::new();
-        let mut fuel = IMMEDIATE_ENTRIES_MAX;
-        let block_budget = Cell::new(IMMEDIATE_BLOCK_COUNT_MAX);
-        // So many reads mean that the polling thread is the bottleneck.
-        let key_count: usize = reads.iter().map(|(read, _)| read.request.starts.len()).sum();
-        let is_burst = key_count >= BURST_KEY_COUNT_MIN || self.running_job_count >= BURST_JOB_COUNT_MIN;
-        for (read, layers) in reads {
-            let input = read.request.input;
-            if layers.iter().all(|layer| layer.find_run(&read.request.index).is_some()) {
-                let seek = Seek { read, layers };
-                let is_immediate =
-                    seek.read.request.is_urgent || (!is_burst && seek.read.request.starts.len() < JOB_KEYS_TARGET);
-                match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(&block_budget), &mut fuel)) {
-                    Some(Ok(response)) => completed_reads.push(seek.attach_result(Ok(response), &jobs.shared)),
-                    Some(Err(_)) | None => seeks.push(seek),
-                }
-            } else if self.indexing_inputs.insert(input) {
+    /// Starts `read` on the `layers` of its base. Returns it if it has needed no job.
+    pub fn start_read(
+        &mut self,
+        read: Read,
+        layers: Layers,
+        round: &mut ReadRound,
+        jobs: &Jobs,
+    ) -> Option<CompletedRead> {
+        if layers.iter().any(|layer| !layer.has_run(&read.request.index)) {
+            if self.indexing_inputs.insert(read.request.input) {
                 let seek = Seek { read, layers };
                 jobs.submit(Lane::Load, move |context| Completion::Index(seek.complete(context)));
             } else {
                 self.suspend_read(read);
             }
+            return None;
         }
-        // Reads of one run become neighbors, so that one thread decodes its blocks.
+        let (seek, fuel) = (Seek { read, layers }, Cell::new(READ_FUEL_MAX));
+        let result = seek.read_rows(jobs.create_nonblocking_context(&fuel));
+        round.spent_fuel += READ_FUEL_MAX - fuel.get();
+        if result.is_ok() {
+            return Some(seek.attach_result(result, &jobs.shared));
+        }
+        round.spent_fuel += MISS_FUEL;
+        round.seeks.push(seek);
+        None
+    }
+
+    /// Submits the reads of `round` that need a job.
+    pub fn finish_round(&mut self, ReadRound { mut seeks, .. }: ReadRound, jobs: &Jobs) {
+        // Reads of one run become neighbors, so that one thread waits for its blocks.
         seeks.sort_unstable_by(|left, right| left.get_sort_key().cmp(&right.get_sort_key()));
         let mut batch: Vec<Seek> = Vec::new();
         let mut batch_key_count = 0;
@@ -153,7 +171,6 @@ impl ReadQueue {
         if !batch.is_empty() {
             self.submit_batch(batch, jobs);
         }
-        completed_reads
     }
 
     fn submit_batch(&mut self, batch: Vec<Seek>, jobs: &Jobs) {
@@ -184,7 +201,7 @@ impl Seek {
     }
 
     fn complete(self, context: JobContext<'_>) -> CompletedRead {
-        let result = self.read_rows(context, &mut { usize::MAX });
+        let result = self.read_rows(context);
         self.attach_result(result, context.shared)
     }
 
@@ -193,27 +210,20 @@ impl Seek {
         CompletedRead { result, read: self.read, layers: self.layers }
     }
 
-    /// Reads the keys in the order of the runs, with one cursor. Subtracts the visited entries from `fuel`, and fails if
-    /// that is not enough.
-    fn read_rows(&self, context: JobContext<'_>, fuel: &mut usize) -> Result<ReadResponse> {
-        let ReadRequest { index, starts, .. } = &self.read.request;
-        *fuel = fuel.checked_sub(ENTRIES_PER_SEEK * self.layers.len() * starts.len()).ok_or(StoreError::NotCached)?;
-        let mut entry_keys: Vec<_> = starts.iter().map(encode_entry_key).zip(0..).collect();
-        entry_keys.sort_unstable();
-        // The cursor of a shared run holds only one key.
-        let has_own_runs =
-            self.layers.iter().all(|it| it.find_run(index).is_none_or(|run| run.kind != RunKind::Shared));
+    /// Reads the keys in the order of the runs, with one cursor.
+    fn read_rows(&self, context: JobContext<'_>) -> Result<ReadResponse> {
+        let starts = &self.read.request.starts;
+        let mut entry_keys = Vec::with_capacity(starts.iter().map(count_entry_key_bytes_max).sum());
+        let mut ranges: Vec<_> = starts.iter().map(|start| append_entry_key(&mut entry_keys, start)).zip(0..).collect();
+        ranges.sort_unstable_by_key(|(range, start_index)| (&entry_keys[range.clone()], *start_index));
+        let key_starts: Vec<_> = ranges.iter().map(|(range, _)| KeyStart::new(&entry_keys[range.clone()])).collect();
         let mut response = ReadResponse::default();
-        let mut cursor = MergedCursor::default();
-        let mut previous_prefix = None;
-        for (start, start_index) in &entry_keys {
-            let prefix = get_key_prefix(start);
-            // The cursor may have passed a second start in the same key.
-            match previous_prefix.replace(prefix).is_some_and(|previous| has_own_runs && previous != prefix) {
-                true => cursor.seek_forward(start, context)?,
-                false => cursor = self.create_cursor(start, context)?,
-            }
-            let next_position = self.append_rows(&mut cursor, prefix, &mut response.rows, context, fuel)?;
+        let mut cursor = self.create_cursor(context)?;
+        for (number, (_, start_index)) in ranges.iter().enumerate() {
+            context.consume_fuel(SEEK_FUEL * self.layers.len())?;
+            cursor.seek(&key_starts[number..])?;
+            let next_position =
+                self.append_rows(&mut cursor, key_starts[number].prefix, &mut response.rows, context)?;
             response.finish_range(*start_index, next_position);
             if response.rows.len() >= RESPONSE_BYTES_TARGET {
                 break;
@@ -222,14 +232,16 @@ impl Seek {
         Ok(response)
     }
 
-    fn create_cursor(&self, start: &[u8], context: JobContext<'_>) -> Result<MergedCursor> {
-        let index = &self.read.request.index;
-        let mut cursor = MergedCursor::default();
+    fn create_cursor<'a>(&'a self, context: JobContext<'a>) -> Result<BaseCursor<'a>> {
+        let ReadRequest { index, row_count, .. } = &self.read.request;
+        let key_bytes = (*row_count as u64).saturating_mul(EXPECTED_ENTRY_BYTES);
+        let mut cursor = BaseCursor::new(index, self.layers.len());
         for layer in self.layers.iter() {
-            cursor.push_layer(layer.seek_entry(index, start, context)?, layer.load_replaced_ids(context)?);
+            let run = layer.get_or_build_readable_run(index, context)?;
+            cursor.push_layer(run, layer.load_replaced_ids(context)?, key_bytes, context);
         }
         for layer in self.read.base.iter().flat_map(|base| base.0.changes.iter()) {
-            cursor.push_layer(RunCursor::seek(layer.get_run(index), start, context)?, None);
+            cursor.push_layer(layer.get_run(index), None, key_bytes, context);
         }
         Ok(cursor)
     }
@@ -237,19 +249,17 @@ impl Seek {
     /// Appends the next rows of the key with `prefix` to `rows`, and returns the position of the first one that is left.
     fn append_rows(
         &self,
-        cursor: &mut MergedCursor,
+        cursor: &mut BaseCursor<'_>,
         prefix: &[u8],
         rows: &mut Vec<u8>,
         context: JobContext<'_>,
-        fuel: &mut usize,
     ) -> Result<Option<Vec<u8>>> {
         let history = self.read.base.as_ref().map(|base| &*base.0);
         let rows_end_max = rows.len() + RESPONSE_BYTES_TARGET;
         let mut row_count = 0;
-        while let Some(MergedEntry { entry, layer_index, is_replaced }) = cursor.get_entry()
-            && let Some(position) = entry.key.strip_prefix(prefix)
-        {
-            *fuel = fuel.checked_sub(1).ok_or(StoreError::NotCached)?;
+        while let Some(MergedEntry { entry, layer_index, is_replaced }) = cursor.get_entry() {
+            let position = &entry.key[prefix.len()..];
+            context.consume_fuel(1)?;
             if is_replaced {
                 self.layers[layer_index].skipped_row_count.fetch_add(1, Ordering::Relaxed);
             } else if let Some(position) = history.map_or(Some(position), |it| it.select_version(layer_index, position))
@@ -261,15 +271,20 @@ impl Seek {
                 append_change(rows, Change { position: 0, key: primary_key, row: Some(row) });
                 row_count += 1;
             }
-            cursor.advance(context)?;
+            cursor.advance()?;
         }
         Ok(None)
     }
 }
 
-fn encode_entry_key(IndexEntry { key, position }: &IndexEntry) -> Vec<u8> {
-    let mut entry_key = Vec::with_capacity(1 + key.len() + position.len());
-    append_key_prefix(&mut entry_key, key);
-    entry_key.extend_from_slice(position);
-    entry_key
+fn count_entry_key_bytes_max(start: &IndexEntry) -> usize {
+    size_of::<u32>() + start.key.len() + start.position.len()
+}
+
+/// Returns the range of the appended bytes.
+fn append_entry_key(output: &mut Vec<u8>, IndexEntry { key, position }: &IndexEntry) -> Range<usize> {
+    let start = output.len();
+    append_key_prefix(output, key);
+    output.extend_from_slice(position);
+    start..output.len()
 }

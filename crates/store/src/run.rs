@@ -1,13 +1,18 @@
-//! Immutable B-trees. An entry of an inner block has the last key of a child, and the pointer to it.
+//! Immutable B-trees. An entry of an inner block has the last key of a child, the pointer to it, and its [`KeyFilter`].
+//!
+//! A leaf ends with an index key where it can, so that the read of a small key needs one leaf with few other rows.
 
 use std::sync::Arc;
 
 use crate::block::{Block, Entry};
 use crate::error::Result;
 use crate::file::{BlockPointer, FileWriter, JobContext, ReadAheadBuffer, RunFile};
+use crate::key_filter::KeyFilter;
 
 /// The lengths of an entry that fits a block take no more. A larger block would take the allocator's next size.
 const ENTRY_HEADER_BYTES: usize = 4;
+/// A leaf ends before a new index key once it has one part in this many of `StoreConfig::block_bytes`.
+const LEAF_FILL_DIVISOR: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct Run {
@@ -18,22 +23,54 @@ pub(crate) struct Run {
     pub entry_count: u64,
 }
 
+/// The value of an entry of an inner block.
+#[derive(Clone, Copy)]
+pub(crate) struct Child {
+    pub pointer: BlockPointer,
+    pub filter: KeyFilter,
+}
+
+impl Run {
+    #[inline]
+    pub fn decode_child(&self, entry: Entry<'_>) -> Result<Child> {
+        let decoded = postcard::take_from_bytes(entry.value);
+        let (pointer, filter) = decoded.map_err(|_| self.file.create_corruption_error(self.root.offset))?;
+        Ok(Child { pointer, filter: KeyFilter::decode(filter) })
+    }
+}
+
 /// Holds one unfinished block per level of the tree, so its memory does not depend on the size of the run.
 pub(crate) struct RunWriter<'a, 'b> {
     file: &'a mut FileWriter<'b>,
     levels: Vec<Block>,
+    /// That of the current index key.
+    key_filter: KeyFilter,
+    /// That of the unfinished leaf.
+    leaf_filter: KeyFilter,
     entry_count: u64,
 }
 
 impl<'a, 'b> RunWriter<'a, 'b> {
     pub fn new(file: &'a mut FileWriter<'b>) -> Self {
-        Self { file, levels: vec![Block::default()], entry_count: 0 }
+        let (key_filter, leaf_filter) = Default::default();
+        Self { file, levels: vec![Block::default()], key_filter, leaf_filter, entry_count: 0 }
+    }
+
+    /// Must precede the first entry of each index key, unless the run is only scanned.
+    pub fn start_key(&mut self, key_prefix: &[u8]) -> Result<()> {
+        self.key_filter = KeyFilter::from_prefix(key_prefix);
+        if self.levels[0].get_entry_bytes() > self.file.context.shared.config.block_bytes / LEAF_FILL_DIVISOR {
+            self.flush_level(0)?;
+        }
+        Ok(())
     }
 
     /// Keys must ascend.
     pub fn append_entry(&mut self, entry: Entry<'_>) -> Result<()> {
         self.entry_count += 1;
-        self.append_to_level(0, entry)
+        self.append_to_level(0, entry)?;
+        self.leaf_filter.insert_all(self.key_filter);
+        Ok(())
     }
 
     pub fn finish_run(mut self) -> Result<Run> {
@@ -62,48 +99,45 @@ impl<'a, 'b> RunWriter<'a, 'b> {
 
     fn flush_level(&mut self, level: usize) -> Result<()> {
         let mut block = std::mem::take(&mut self.levels[level]);
-        let pointer = postcard::to_vec(&self.file.append_block(&block)?).expect("a pointer is serializable");
+        let mut child = postcard::to_vec(&self.file.append_block(&block)?).expect("a pointer is serializable");
+        if level == 0 {
+            std::mem::take(&mut self.leaf_filter).encode(&mut child);
+        }
         let last_entry = block.get_entry(block.get_entry_count() - 1).expect("a flush is followed by an entry");
-        self.append_to_level(level + 1, Entry { key: last_entry.key, value: &pointer })?;
+        self.append_to_level(level + 1, Entry { key: last_entry.key, value: &child })?;
         block.clear();
         self.levels[level] = block;
         Ok(())
     }
 }
 
-struct BlockPosition {
-    block: Arc<Block>,
-    index: usize,
+pub(crate) struct BlockPosition {
+    pub block: Arc<Block>,
+    pub index: usize,
 }
 
-/// Reads entries in ascending order.
+/// Reads all entries in ascending order, past the cache.
 pub(crate) struct RunCursor {
     /// `None` if `leaf` has all entries.
     run: Option<Run>,
     /// The path from the root to `leaf`.
     parents: Vec<BlockPosition>,
     leaf: BlockPosition,
-    /// Present for a scan, which must not displace the cached blocks of reads.
-    read_ahead: Option<ReadAheadBuffer>,
+    read_ahead: ReadAheadBuffer,
 }
 
 impl RunCursor {
-    /// Sorts `entries`, and starts at the first one at or after `key`.
-    pub fn from_entries(mut entries: Block, key: &[u8]) -> Self {
+    /// Sorts `entries`.
+    pub fn from_entries(mut entries: Block) -> Self {
         entries.sort_entries();
-        let leaf = BlockPosition { index: entries.find_index(key), block: Arc::new(entries) };
-        Self { run: None, parents: Vec::new(), leaf, read_ahead: None }
-    }
-
-    /// Starts at the first entry at or after `key`.
-    pub fn seek(run: Run, key: &[u8], context: JobContext<'_>) -> Result<Self> {
-        let root = run.file.read_cached_block(run.root, context)?;
-        Self::start_at_root(run, root, key, None, context)
+        Self::start_at_root(None, Arc::new(entries))
     }
 
     pub fn scan(run: Run, context: JobContext<'_>) -> Result<Self> {
         let root = run.file.read_block(run.root, context)?;
-        Self::start_at_root(run, root, &[], Some(ReadAheadBuffer::default()), context)
+        let mut cursor = Self::start_at_root(Some(run), root);
+        cursor.descend(context)?;
+        Ok(cursor)
     }
 
     #[inline]
@@ -118,50 +152,28 @@ impl RunCursor {
             && let Some(parent) = self.parents.pop()
         {
             self.leaf = BlockPosition { block: parent.block, index: parent.index + 1 };
-            self.descend(&[], context)?;
+            self.descend(context)?;
         }
         Ok(())
     }
 
-    /// Moves to the first entry at or after `key`, which must be above the current one.
-    pub fn seek_forward(&mut self, key: &[u8], context: JobContext<'_>) -> Result<()> {
-        loop {
-            self.leaf.index = self.leaf.block.find_index(key);
-            match self.parents.pop_if(|_| self.leaf.index >= self.leaf.block.get_entry_count()) {
-                Some(parent) => self.leaf = parent,
-                None => return self.descend(key, context),
-            }
-        }
+    fn start_at_root(run: Option<Run>, root: Arc<Block>) -> Self {
+        let leaf = BlockPosition { block: root, index: 0 };
+        Self { run, parents: Vec::new(), leaf, read_ahead: ReadAheadBuffer::default() }
     }
 
-    fn start_at_root(
-        run: Run,
-        root: Arc<Block>,
-        key: &[u8],
-        read_ahead: Option<ReadAheadBuffer>,
-        context: JobContext<'_>,
-    ) -> Result<Self> {
-        let leaf = BlockPosition { index: root.find_index(key), block: root };
-        let mut cursor = Self { run: Some(run), parents: Vec::new(), leaf, read_ahead };
-        cursor.descend(key, context)?;
-        Ok(cursor)
-    }
-
-    /// Moves from the inner entry in `leaf` to the first leaf entry below it that is at or after `key`.
-    fn descend(&mut self, key: &[u8], context: JobContext<'_>) -> Result<()> {
+    /// Moves from the inner entry in `leaf` to the first leaf entry below it.
+    fn descend(&mut self, context: JobContext<'_>) -> Result<()> {
         let run = self.run.as_ref().expect("only a run has inner blocks");
         while self.parents.len() < run.height.into()
             && let Some(entry) = self.leaf.block.get_entry(self.leaf.index)
         {
-            let pointer = postcard::from_bytes(entry.value).map_err(|_| run.file.create_corruption_error(run.root))?;
-            let is_leaf = self.parents.len() + 1 == usize::from(run.height);
-            let block = match &mut self.read_ahead {
-                Some(buffer) if is_leaf => buffer.read_block(&run.file, pointer, context)?,
-                Some(_) => run.file.read_block(pointer, context)?,
-                None => run.file.read_cached_block(pointer, context)?,
+            let pointer = run.decode_child(entry)?.pointer;
+            let block = match self.parents.len() + 1 == usize::from(run.height) {
+                true => self.read_ahead.read_block(&run.file, pointer, context)?,
+                false => run.file.read_block(pointer, context)?,
             };
-            let child = BlockPosition { index: block.find_index(key), block };
-            self.parents.push(std::mem::replace(&mut self.leaf, child));
+            self.parents.push(std::mem::replace(&mut self.leaf, BlockPosition { block, index: 0 }));
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ use crate::load::Loads;
 use crate::manifest::{ManifestWriter, Recovery};
 use crate::merge::find_compaction_start;
 use crate::merge_queue::MergeQueue;
-use crate::read::{CompletedRead, RESPONSE_BYTES_TARGET, Read, ReadQueue};
+use crate::read::{CompletedRead, RESPONSE_BYTES_TARGET, Read, ReadQueue, ReadRound};
 use crate::{BaseHandle, BaseVersion, StoreConfig, StoreError};
 
 pub enum StoreEvent {
@@ -363,8 +363,8 @@ impl Store {
     }
 
     fn submit_reads(&mut self, now: Instant) {
-        let mut reads = Vec::new();
-        for read in self.reads.take_startable_reads() {
+        let mut round = ReadRound::default();
+        while let Some(read) = self.reads.pop_startable_read(&mut round) {
             if self.is_cancelled(&read) {
                 continue;
             }
@@ -375,13 +375,15 @@ impl Store {
                     let response = ReadResponse::create_empty(&read.request);
                     self.push_read_event(read, response);
                 }
-                Some(layers) => reads.push((read, layers)),
+                Some(layers) => {
+                    if let Some(read) = self.reads.start_read(read, layers, &mut round, &self.jobs) {
+                        self.handle_read(read, now);
+                    }
+                }
                 None => self.reads.suspend_read(read),
             }
         }
-        for read in self.reads.submit_reads(reads, &self.jobs) {
-            self.handle_read(read, now);
-        }
+        self.reads.finish_round(round, &self.jobs);
     }
 
     fn handle_completion(&mut self, completion: Completion, now: Instant) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use livejoin_data::{InputId, PartitionId, StreamId};
+use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId};
 use livejoin_store::{StoreConfig, StoreEvent};
 
 use crate::driver::*;
@@ -48,12 +48,41 @@ fn rewrite_each_change_a_bounded_number_of_times() {
 }
 
 #[test]
-fn read_neighboring_keys_from_the_same_blocks() {
+fn read_neighboring_keys_with_one_system_call() {
     let mut driver = start_large_store(BY_LIST);
     let index = &create_layout(&[BY_LIST]).list_indexes()[0];
-    (5000..5080).for_each(|list_id| driver.store.read(driver.create_request(index, list_id * 10, 100)));
-    assert_eq!(driver.run_jobs().len(), 80);
-    assert!(driver.config.metrics.block_reads.get() <= 8);
+    let mut request = driver.create_request(index, 50_000, 100);
+    request.starts.extend((5001..5080).flat_map(|list_id| driver.create_request(index, list_id * 10, 100).starts));
+    assert_eq!(ChangeReader::new(&driver.read_rows(request.clone())).count(), 800);
+    let inner_read_count = driver.config.metrics.block_reads.get();
+    assert!(inner_read_count <= 6, "{inner_read_count} reads with a cold cache");
+    driver.read_rows(request);
+    assert!(driver.config.metrics.block_reads.get() - inner_read_count <= 2);
+}
+
+/// Returns the bytes that reads of `list_ids` fetch, one request each, once the inner blocks are cached.
+fn count_read_bytes(driver: &mut Driver, list_ids: impl Iterator<Item = i64> + Clone) -> u64 {
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    let [previous_bytes, bytes] = [(); 2].map(|()| {
+        list_ids.clone().for_each(|list_id| _ = driver.read_rows(driver.create_request(index, list_id * 10, 100)));
+        driver.config.metrics.read_bytes.get()
+    });
+    bytes - previous_bytes
+}
+
+#[test]
+fn read_one_small_leaf_for_a_small_key() {
+    let mut driver = start_large_store(BY_LIST);
+    let bytes = count_read_bytes(&mut driver, (0..100).map(|step| step * 97));
+    assert!((100 * 300..100 * 2048).contains(&bytes), "{bytes} bytes for 100 keys");
+}
+
+#[test]
+fn skip_the_leaves_that_lack_a_key() {
+    let mut driver = Driver::new(StoreConfig::default());
+    driver.load_rows(&create_layout(&[BY_LIST]), encode_items((0..ROW_COUNT).filter(|id| id / 10 % 2 == 0), "title"));
+    let bytes = count_read_bytes(&mut driver, (0..100).map(|step| step * 98 + 1));
+    assert!(bytes < 10 * 2048, "{bytes} bytes for 100 absent keys");
 }
 
 #[test]
@@ -116,24 +145,43 @@ fn answer_a_read_of_cached_blocks_without_a_job() {
     assert!(driver.store.poll(driver.now).is_empty());
     let Some(StoreEvent::Read { response: expected, .. }) = driver.run_jobs().pop() else { panic!("no answer") };
 
+    driver.disk.set_files_cached(true);
     driver.store.read(request);
     let Some(StoreEvent::Read { response, .. }) = driver.store.poll(driver.now).pop() else { panic!("no answer") };
     assert_eq!((response.rows, driver.disk.get_queued_job_count()), (expected.rows, 0));
 }
 
 #[test]
-fn read_only_a_few_blocks_from_the_kernel_cache_without_a_job() {
+fn answer_a_burst_of_cached_reads_in_bounded_polls_without_a_job() {
     let mut driver = start_large_store(BY_LIST);
     driver.disk.set_files_cached(true);
     let index = &create_layout(&[BY_LIST]).list_indexes()[0];
-    (0..100).for_each(|step| driver.store.read(driver.create_request(index, step * ROW_COUNT / 100, 10)));
-    let immediate_events = driver.store.poll(driver.now);
-    assert!((1..50).contains(&immediate_events.len()), "{}", immediate_events.len());
-    let row_counts = immediate_events.into_iter().chain(driver.run_jobs()).map(|event| match event {
-        StoreEvent::Read { response, .. } => livejoin_data::ChangeReader::new(&response.rows).count(),
-        _ => panic!("expected only answers"),
-    });
-    assert_eq!(Vec::from_iter(row_counts), [10; 100]);
+    (0..1000).for_each(|step| driver.store.read(driver.create_request(index, step * ROW_COUNT / 1000, 10)));
+    let mut row_counts = Vec::new();
+    while row_counts.len() < 1000 {
+        let events = driver.store.poll(driver.now);
+        assert!((1..150).contains(&events.len()), "{} answers in one poll", events.len());
+        row_counts.extend(events.into_iter().map(|event| match event {
+            StoreEvent::Read { response, .. } => ChangeReader::new(&response.rows).count(),
+            _ => panic!("expected only answers"),
+        }));
+        assert_eq!(driver.store.get_next_deadline() == Some(driver.now), row_counts.len() < 1000);
+    }
+    assert_eq!((row_counts, driver.disk.get_queued_job_count()), (vec![10; 1000], 0));
+}
+
+#[test]
+fn leave_a_read_that_skips_many_rows_to_a_job() {
+    let mut driver = start_large_store(BY_RANK);
+    let mut deletes = Vec::new();
+    (ROW_COUNT * 9 / 10..ROW_COUNT).for_each(|id| append_delete(&mut deletes, id));
+    driver.merge_changes(deletes, 2);
+    driver.disk.set_files_cached(true);
+    let request = driver.create_request(&create_layout(&[BY_RANK]).list_indexes()[0], 0, 1);
+    driver.read_rows(request.clone());
+    driver.store.read(request);
+    assert!(driver.store.poll(driver.now).is_empty());
+    assert!(matches!(driver.run_jobs()[..], [StoreEvent::Read { .. }]));
 }
 
 #[test]

@@ -147,8 +147,10 @@ impl Driver {
 
     pub fn run_jobs(&mut self) -> Vec<StoreEvent> {
         let mut events = self.store.poll(self.now);
-        while self.disk.get_queued_job_count() > 0 {
-            self.disk.run_job(0);
+        while self.disk.get_queued_job_count() > 0 || self.store.get_next_deadline() == Some(self.now) {
+            if self.disk.get_queued_job_count() > 0 {
+                self.disk.run_job(0);
+            }
             events.extend(self.store.poll(self.now));
         }
         events

@@ -59,6 +59,7 @@ impl Model {
         let config = StoreConfig {
             block_bytes: random.random_range(1..600),
             cache_bytes: random.random_range(1..100_000),
+            open_file_count_max: seed as usize % 20,
             sorted_bytes_max: random.random_range(100..5000),
             small_layer_bytes_max: random.random_range(0..600),
             merged_bytes_max: random.random_range(0..6000),
