@@ -72,15 +72,19 @@ impl LocalCluster {
         &self.manifest
     }
 
-    /// Waits for every node's `/readyz` and then for `final_step`, and writes the manifest. Fails if a node exits with an
-    /// error before that, since a restart does not cure a wrong option or an unreadable data directory.
+    /// Waits for every node's `/readyz`, for an active writer and then for `final_step`, and writes the manifest. Fails if a
+    /// node exits with an error before that, since a restart does not cure a wrong option or an unreadable data directory.
     pub async fn wait_until_ready(
         &mut self,
         final_step: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
         let nodes = self.manifest.nodes.clone();
+        let primary_urls = self.manifest.primary_urls.clone();
+        let admin_token = read_secret(&self.data_directory, ADMIN_TOKEN_VARIABLE)?;
         let readiness = async {
-            wait_for_readiness(&nodes).await?;
+            let client = create_probe_client()?;
+            wait_for_readiness(&client, &nodes).await;
+            wait_for_active_writer(&client, &primary_urls, &admin_token).await;
             final_step.await
         };
         tokio::pin!(readiness);
@@ -121,13 +125,12 @@ impl LocalCluster {
     }
 }
 
-async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<()> {
-    let client = reqwest::Client::builder()
-        .tls_certs_only([])
-        .no_proxy()
-        .pool_max_idle_per_host(0)
-        .timeout(READINESS_REPORT_INTERVAL)
-        .build()?;
+fn create_probe_client() -> reqwest::Result<reqwest::Client> {
+    let builder = reqwest::Client::builder().tls_certs_only([]).no_proxy();
+    builder.pool_max_idle_per_host(0).timeout(READINESS_REPORT_INTERVAL).build()
+}
+
+async fn wait_for_readiness(client: &reqwest::Client, nodes: &[manifest::ManifestNode]) {
     let mut report_time = Instant::now() + READINESS_REPORT_INTERVAL;
     for (ready_count, node) in nodes.iter().enumerate() {
         let url = format!("{}/readyz", node.http_url);
@@ -139,5 +142,20 @@ async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
     }
-    Ok(())
+}
+
+/// Every writer starts as a standby, and a standby is ready. So `/readyz` does not show that a commit would be confirmed.
+async fn wait_for_active_writer(client: &reqwest::Client, primary_urls: &[String], admin_token: &str) {
+    let mut report_time = Instant::now() + READINESS_REPORT_INTERVAL;
+    for url in primary_urls.iter().cycle() {
+        let request = client.get(format!("{url}/v1/status")).bearer_auth(admin_token);
+        if request.send().await.is_ok_and(|response| response.status().is_success()) {
+            return;
+        }
+        if Instant::now() >= report_time {
+            tracing::info!("waiting for an active primary, or a source that follows PostgreSQL");
+            report_time = Instant::now() + READINESS_REPORT_INTERVAL;
+        }
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
 }

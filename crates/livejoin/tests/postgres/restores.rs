@@ -332,6 +332,21 @@ fn report_a_lost_commit_of_an_unpublished_table_as_rewound() {
     assert_eq!(lost_mutation.query_rows(&cluster), "rewound");
 }
 
+/// A commit that precedes the snapshot of a reload is never decoded. `--standby-delay` stands for a slow grant of the epoch.
+#[test]
+fn confirm_a_commit_that_follows_the_start_of_a_cluster_whose_source_is_still_a_standby() {
+    let mut database = Database::start(SCHEMA);
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--standby-delay=3s"]].concat();
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, &arguments);
+    let copy = create_disk_copy(&database);
+    insert_row(&database.server, 1, 0).get_version(&cluster);
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, copy);
+        insert_row(&database.server, 2, 1 << 20);
+    });
+    assert_eq!(insert_row(&database.server, 3, 0).query_rows(&cluster), json!([[2], [3]]));
+}
+
 /// Replaces the query message of a physical `START_REPLICATION` with a Terminate message. Returns whether it did.
 fn close_physical_replication_connection(bytes: &mut [u8]) -> bool {
     let has_command = bytes[0] == b'Q' && bytes.windows(8).any(|word| word == b"PHYSICAL");
