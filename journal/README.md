@@ -47,6 +47,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The writer's row store](row-store.md)
 - [The PostgreSQL source's rows on disk](source-store.md)
 - [The PostgreSQL source as a pipeline](source-pipeline.md)
+- [A standing queue behind the walsender](walsender-queue.md)
 - [A large transaction delays only the streams that it changes](large-transaction-footprints.md)
 - [Backup and restore](backup.md)
 

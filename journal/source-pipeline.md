@@ -116,7 +116,6 @@ and the run was ended before its window.
 
 ## Next steps
 
-1. Over a network the receive window never closes, so the walsender sends a packet per message. With the window capped at 384 KiB by `tcp_rmem`, the boards drained 33,400 commits/s, with the walsender 70% busy.
-   The source should clamp its window to a multiple of the measured round trip, without shrinking the buffer.
+1. Over a network the receive window never closed, so the walsender sent a packet per message. [walsender-queue.md](walsender-queue.md) solves that.
 2. The normalized schema's commit stage took 44 µs per commit on shared cores, and no function has over 8% of it. About a third is lookups in the store, and a tenth allocation. The readers could compute a key's partitions instead of
    fetching its rows, into the cache of `References`, which deltas already keep current. They prefetch only a route's first hops today.

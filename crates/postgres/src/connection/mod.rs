@@ -5,6 +5,7 @@ mod encoding;
 mod lease;
 mod liveness;
 mod parameters;
+mod receive_buffer;
 mod startup;
 mod tls;
 mod wire;
@@ -311,6 +312,11 @@ impl Connection {
                 _ => return Err(SourceError::Response("the replication stream has ended".to_owned())),
             }
         }
+    }
+
+    /// Returns the size of the socket's receive buffer, if that is fixed.
+    pub fn get_receive_buffer_bytes(&self) -> Option<usize> {
+        self.wire.receive_buffer_bytes
     }
 
     /// Resets `wal_sender_timeout`. Repeated calls advance the slot to `durable_lsn`, which may be 0.

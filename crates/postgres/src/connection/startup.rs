@@ -16,12 +16,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream, lookup_host};
 
 use super::parameters::{Host, Parameters};
+use super::receive_buffer::fix_receive_buffer;
 use super::tls::{compute_channel_binding, connect_tls};
 use super::wire::Wire;
-
-/// The receive buffer of a replication connection on loopback: see `ReadPacer`. On a network, the kernel chooses the size,
-/// since a fixed one would limit the rate to one window per round trip, and drop segments of the initial window.
-const LOOPBACK_STREAM_BUFFER_BYTES: usize = 32 << 10;
 
 /// Unlike libpq's, these defaults notice a dead peer within about 15 s.
 const CONNECT_TIMEOUT_S: u32 = 10;
@@ -100,7 +97,7 @@ impl Startup<'_> {
         let Host { address, port, .. } = self.host;
         if address.starts_with('/') {
             let socket = UnixStream::connect(format!("{address}/.s.PGSQL.{port}")).await?;
-            return self.start_session(Wire::new(socket), None).await;
+            return self.start_session(Wire::new(socket, None), None).await;
         }
         let mode = self.parameters.get_value("sslmode").unwrap_or_default();
         let mut socket = self.connect_socket().await?;
@@ -134,10 +131,6 @@ impl Startup<'_> {
     async fn connect_socket(&self) -> Result<TcpStream> {
         let addresses = Vec::from_iter(lookup_host((self.host.address.as_str(), self.host.port)).await?);
         let socket = TcpStream::connect(&addresses[..]).await?;
-        let is_replication = self.settings.iter().any(|(name, value)| *name == "replication" && value == "database");
-        if is_replication && socket.peer_addr()?.ip().is_loopback() {
-            SockRef::from(&socket).set_recv_buffer_size(LOOPBACK_STREAM_BUFFER_BYTES)?;
-        }
         socket.set_nodelay(true)?;
         // A value of 0 selects the system's default.
         let find_value = |keyword, default| Some(self.parameters.get_integer(keyword, default)).filter(|&it| it != 0);
@@ -177,13 +170,15 @@ impl Startup<'_> {
     }
 
     async fn start_tcp_session(&self, socket: TcpStream, uses_tls: bool) -> Result<Wire> {
+        let is_replication = self.settings.iter().any(|(name, value)| *name == "replication" && value == "database");
+        let buffer_bytes = if is_replication { fix_receive_buffer(&socket)? } else { None };
         if !uses_tls {
-            return self.start_session(Wire::new(socket), None).await;
+            return self.start_session(Wire::new(socket, buffer_bytes), None).await;
         }
         let socket = connect_tls(socket, self.parameters, self.host).await;
         let socket = socket.map_err(|error| self.add_tls_alternatives(error))?;
         let binding = compute_channel_binding(&socket);
-        self.start_session(Wire::new(socket), binding).await
+        self.start_session(Wire::new(socket, buffer_bytes), binding).await
     }
 
     async fn start_session(&self, mut wire: Wire, channel_binding: Option<Vec<u8>>) -> Result<Wire> {

@@ -27,6 +27,8 @@ pub(super) struct Wire {
     /// Collects the detail of each `LOG` notice while it is set.
     pub log_details: Option<Vec<String>>,
     pub received_bytes: u64,
+    /// The size of the socket's receive buffer, if that is fixed.
+    pub receive_buffer_bytes: Option<usize>,
 }
 
 /// An error or notice from PostgreSQL.
@@ -39,8 +41,15 @@ pub(crate) struct ServerError {
 }
 
 impl Wire {
-    pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), input: BytesMut::new(), warning: None, log_details: None, received_bytes: 0 }
+    pub fn new(socket: impl Socket + 'static, receive_buffer_bytes: Option<usize>) -> Self {
+        Self {
+            socket: Box::new(socket),
+            input: BytesMut::new(),
+            warning: None,
+            log_details: None,
+            received_bytes: 0,
+            receive_buffer_bytes,
+        }
     }
 
     /// Sends the messages that `encode` appends, in one write.

@@ -175,7 +175,10 @@ impl Stream<'_> {
         let (mut message, mut byte_count) = (self.connection.receive_copy_data().await?, 0);
         let received_at = Instant::now();
         loop {
-            let send_time_us = read_send_time_us(&message);
+            match message.first() {
+                Some(&KEEPALIVE_TAG) => self.pacer.record_keepalive(read_send_time_us(&message)),
+                _ => self.pacer.record_message(message.len(), read_send_time_us(&message)),
+            }
             byte_count += message.len();
             self.batch.add_message(message, &mut self.reader);
             let next_message = (byte_count < READ_BYTES_MAX)
@@ -185,7 +188,7 @@ impl Stream<'_> {
                 None => {
                     // A keepalive alone must not delay the next commit.
                     if !self.batch.messages.is_empty() {
-                        self.pacer.record_read(byte_count, send_time_us, received_at);
+                        self.pacer.finish_read(received_at);
                     }
                     return Ok(());
                 }
@@ -270,9 +273,9 @@ impl Session<'_> {
         control.execute(MARKER_SQL).await?;
 
         let mut stream = Stream {
+            pacer: ReadPacer::new(config.commit_interval, replication.get_receive_buffer_bytes(), Instant::now()),
             connection: replication,
             reader: handle.call(|ingest| ingest.create_event_reader()).await?,
-            pacer: ReadPacer::new(config.commit_interval, Instant::now()),
             batch: MessageBatch::default(),
             receive_error: None,
             confirmed_lsn: 0,

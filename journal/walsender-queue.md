@@ -1,0 +1,46 @@
+# A standing queue behind the walsender
+
+## Problem
+
+Over a network the source drained a backlog of the boards at 26,300 commits/s, against a goal of 60,000. The walsender used a whole core.
+
+A commit is 6.2 messages and 960 bytes. The walsender flushes each message, on a socket without Nagle's algorithm. While the receive window is open, each flush is a packet.
+
+**Roofline.** If no flush sends a packet, the walsender takes 17 to 19 µs per commit here, which is about 55,000 commits/s. Half of that is in the kernel: a `send` per message, and a `recv`
+that polls for replies. A client can avoid neither.
+
+## Options
+
+A C program read 80,000 to 100,000 commits of the benchmark's backlog from PostgreSQL 18, across a veth pair with an MTU of 1,500, and discarded them. These are single runs on a shared machine,
+with BBR. The kernel did not permit another congestion control, and had no `netem`, so a relay between two TUN devices gave the round trip of 4 ms.
+
+| Reader | Walsender, µs per commit | Segments per commit |
+| --- | --- | --- |
+| Pauses of 10 ms, the kernel's buffer size (the previous design) | 46 | 5.9 |
+| The same with `TCP_WINDOW_CLAMP` of 64 KiB | 45 | 5.8 |
+| Pauses of 10 to 60 ms, a fixed buffer of 128 KiB to 1 MB | 19 to 21 | 0.8 to 1.1 |
+| **A standing queue** of 10 to 50 ms, the same buffers | **17 to 19** | 0.65, all of full size |
+| A standing queue of the size of the kernel's buffer | 17 to 23, but idle for two thirds of the time | 0.7 to 1.0 |
+| A standing queue, and `binary 'true'` | 17 | 0.68 |
+
+- **Clamping the window was the wrong guess** of [source-pipeline.md](source-pipeline.md). A clamp limits the bytes in flight. The window still slides for as long as the buffer has room.
+- **The kernel's size cannot be filled.** It grew to between 4 and 33 MB, and a queue that long blocks the walsender.
+- **Pauses** fill the buffer with single messages once per cycle. The kernel then has to compact it, and in one run it dropped a segment.
+- **The binary format** is within the noise, sends 3% more bytes, and would need a second parser for each type.
+
+## Decision
+
+- A replication connection fixes its receive buffer at 128 bytes per microsecond of the kernel's round trip time, and at least 256 KiB. Above 1 MiB (8 ms), or above what `net.core.rmem_max` allows, the kernel keeps choosing, as before.
+  With Linux's former default of that limit, this happens from 3.3 ms on.
+- A walsender sends a keepalive whenever it has decoded all WAL that it knew of. While none arrives, the source reads a message only once it is old enough for later ones to fill the buffer twice.
+  That delay is at most half of the time since the last keepalive, so a walsender that keeps up gets none.
+- The delay is counted in messages, at a constant 8 µs each. A measured rate would fall whenever the send buffer is full, and so lengthen the delay further.
+- A commit's own time cannot show the lag, since a replication origin may set it.
+
+No message is treated differently, so the proofs of continuity and of the catalog are unchanged.
+
+## Costs
+
+- While the walsender is behind, commits are read up to 13 ms later with the smallest buffer, and 52 ms with the largest.
+- Within 8 ms of the server, the replication connection carries at most one buffer per round trip, which is at least 64 to 128 MB/s. That includes its share of a snapshot.
+- If the source stops reading while single messages fill the fixed buffer, the kernel can drop one, which costs a retransmission timeout. So on a network, a stream that keeps up now pauses for 3 ms instead of 10.
