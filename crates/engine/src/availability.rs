@@ -4,11 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_data::{InputId, PartitionId, TableId};
 use livejoin_protocol::view::{Availability, AvailabilityReport, PARTITION_LOAD_MAX};
 use livejoin_reader::LogReader;
 
 use crate::bases::Bases;
+use crate::load::LoadLevel;
 use crate::replica::EngineReplica;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,13 +36,19 @@ pub(crate) struct AvailabilityReporter {
 
 impl AvailabilityReporter {
     /// Returns whether `report` has changed. Visits the streams of a partition only after a load or during a stall.
-    pub fn update_report(&mut self, replica: &mut EngineReplica, reader: &LogReader, now: Instant) -> bool {
+    pub fn update_report(
+        &mut self,
+        replica: &mut EngineReplica,
+        reader: &LogReader,
+        memory_pool: &MemoryPool,
+        now: Instant,
+    ) -> bool {
         if Some(now) < self.next_update_at {
             return false;
         }
         self.next_update_at = Some(now + UPDATE_INTERVAL);
         let stalls = find_stalls(replica, reader, now);
-        let EngineReplica { application, inputs, views, dataflow, refuses_standbys, is_busy, .. } = replica;
+        let EngineReplica { application, inputs, views, dataflow, load_level, .. } = replica;
         let mut changed_partitions = inputs.take_changed_partitions();
         let mut new_tables = BTreeSet::new();
         for &partition in &changed_partitions {
@@ -70,9 +78,11 @@ impl AvailabilityReporter {
                 self.stalled_partitions.insert(stream.partition);
             }
         }
+        let is_busy = *load_level >= LoadLevel::Recovering;
+        let refuses_standbys = is_busy || !memory_pool.has_room(Priority::Standby);
         let mut has_changed =
-            std::mem::replace(&mut self.report.refuses_standbys, *refuses_standbys) != *refuses_standbys;
-        has_changed |= std::mem::replace(&mut self.report.is_busy, *is_busy) != *is_busy;
+            std::mem::replace(&mut self.report.refuses_standbys, refuses_standbys) != refuses_standbys;
+        has_changed |= std::mem::replace(&mut self.report.is_busy, is_busy) != is_busy;
         for &partition in changed_partitions.union(&self.stalled_partitions) {
             let worst = inputs.list_streams(partition).map(get_availability).max();
             let previous = match worst.filter(|worst| *worst < Availability::Unavailable) {
@@ -107,7 +117,8 @@ fn find_stalls(replica: &EngineReplica, reader: &LogReader, now: Instant) -> BTr
     // The reads of a backlog of fetches delay each other, which is no reason to move live views to another cold replica.
     let is_sorting = |input: &InputId| replica.bases.as_ref().is_some_and(|bases| bases.is_sorting(*input));
     let reads = replica.bases.iter().flat_map(Bases::list_awaited_inputs);
-    let waits = missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.is_congested || is_sorting(input)));
+    let waits =
+        missing_parts.chain(reads.filter(|(input, _)| replica.load_level == LoadLevel::Current || is_sorting(input)));
     let mut stalls = BTreeMap::new();
     for (input, since) in waits.filter(|(_, since)| *since + DELAYED_STALL_MIN <= now) {
         let stall = stalls.entry(input).or_insert(Availability::Delayed);

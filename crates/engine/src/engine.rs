@@ -25,11 +25,11 @@ use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::liveness::Liveness;
+use crate::load::{LagSample, LoadLevel, LoadMeter, OVERDUE_PLAN_COUNT_MAX};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
 use crate::replica::{EngineReplica, STEP_ROW_COUNT};
-use crate::update_lag::{LagSample, LoadLevel, OVERDUE_PLAN_COUNT_MAX, UpdateLag};
 use crate::verification::Verification;
 use crate::views::{SubscriberState, end_subscription};
 
@@ -38,7 +38,7 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
-/// The standby views that end per sample of `UpdateLag`.
+/// The standby views that end per sample of `LoadMeter`.
 const DROPPED_STANDBY_COUNT_MAX: usize = 4096;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -78,7 +78,7 @@ pub struct Engine {
     restarting_engines: Option<RestartingEngines>,
     loaded_partitions: LoadedPartitions,
     verification: Verification,
-    update_lag: UpdateLag,
+    load_meter: LoadMeter,
     releases: Releases,
     availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
@@ -101,7 +101,7 @@ impl Engine {
             restarting_engines: None,
             loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
-            update_lag: UpdateLag::default(),
+            load_meter: LoadMeter::default(),
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
             gauges_due_at: None,
@@ -376,26 +376,24 @@ impl Engine {
         self.releases.get_deadline(now)
     }
 
-    /// Refuses new standby views if time or memory is short, and drops some if that does not suffice.
-    fn review_capacity(&mut self, now: Instant) {
-        let Self { reader, replica: Some(replica), gateways, update_lag, config, .. } = self else { return };
-        let Some(state) = reader.get_log_state().filter(|_| update_lag.is_sample_due(now)) else { return };
-        update_lag.add_sample(LagSample {
-            sampled_at: now,
-            reported_index: reader.get_newest_reported_index(),
-            received_index: state.head.index,
-            record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
-            overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX)
-                + replica.dataflow.count_overdue_standby_instances(
-                    replica.standby_schedule.get_overdue_version(),
-                    OVERDUE_PLAN_COUNT_MAX,
-                ),
-        });
-        let level = update_lag.get_level();
-        replica.is_busy = update_lag.is_busy();
-        replica.refuses_standbys = level != LoadLevel::Current || !config.memory_pool.has_room(Priority::Standby);
+    /// Computes the load level of this poll, and drops standbys if time or memory is short.
+    fn review_load(&mut self, now: Instant) {
+        let Self { reader, replica: Some(replica), gateways, load_meter, config, .. } = self else { return };
+        let sampled_state = reader.get_log_state().filter(|_| load_meter.is_sample_due(now));
+        if let Some(state) = sampled_state {
+            load_meter.add_sample(LagSample {
+                sampled_at: now,
+                reported_index: reader.get_newest_reported_index(),
+                received_index: state.head.index,
+                record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
+                overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX),
+            });
+        }
+        let level = load_meter.compute_level(self.fetches.has_backlog());
+        replica.set_load_level(level, now);
         // A gateway that lacks the report would open the standbys again.
-        if self.availability.report.refuses_standbys
+        if sampled_state.is_some()
+            && self.availability.report.refuses_standbys
             && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
             && replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX)
         {
@@ -420,9 +418,8 @@ impl Engine {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
         let committed = reader.get_committed_frontier().get_complete_version();
-        let is_behind = self.update_lag.get_level() != LoadLevel::Current;
         let overdue_version =
-            if self.update_lag.is_behind_log() { committed } else { replica.find_overdue_version(now) };
+            if self.load_meter.is_behind_log() { committed } else { replica.find_overdue_version(now) };
         replica.dataflow.set_overdue_version(overdue_version);
         let history_bytes_max = self.config.memory_pool.limit_buffer_bytes(self.config.history_bytes_max);
         let history_bytes_max = replica
@@ -431,7 +428,6 @@ impl Engine {
             .map_or(history_bytes_max, |it| it.limit_history_bytes(&replica.dataflow, history_bytes_max));
         replica.advance_standbys(committed, history_bytes_max, now);
         let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT, environment.get_time());
-        self.fetches.are_updates_behind = is_behind;
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -442,10 +438,6 @@ impl Engine {
         });
         let step_deadline = (has_plan_work || has_fetch_work || replica.can_apply_backlog()).then_some(now);
         replica.compact_history(now, committed, history_bytes_max);
-        replica.dataflow.is_congested = is_behind || self.fetches.has_unstarted_backlog();
-        if self.fetches.has_backlog() {
-            replica.postpone_background_work(now);
-        }
         let reload_deadline =
             replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
@@ -466,7 +458,7 @@ impl Engine {
         if let Some(due_at) = published.get_update_time(active_plan_count).filter(|due_at| now < *due_at) {
             return Some(due_at);
         }
-        if availability.update_report(replica, reader, now) {
+        if availability.update_report(replica, reader, &self.config.memory_pool, now) {
             gateways.invalidate_availability_reports();
         }
         published.advance(now, reader.get_committed_frontier(), replica.list_lagging_frontiers(reader));
@@ -551,7 +543,7 @@ impl Node for Engine {
             self.update_owned_partitions(now);
             self.replica.iter_mut().for_each(|replica| replica.inputs.expedite_deferred_loads(now));
         }
-        self.review_capacity(now);
+        self.review_load(now);
         let release_deadline = self.release_views(now);
         let memory_deadline = self.review_memory(now);
         self.exchange_reads(environment);

@@ -29,6 +29,7 @@ pub struct EngineMetrics {
     pub query_sent_bytes: Family<[(&'static str, String); 1], Counter>,
     pub views: Gauge,
     pub waiting_fetches: Gauge,
+    pub load_level: Gauge,
     pub loading_inputs: Gauge,
     pub delayed_plans: Gauge,
     pub position: Gauge,
@@ -74,6 +75,7 @@ impl EngineMetrics {
         for (name, help, gauge) in [
             ("views", "Maintained views, except for standbys", &self.views),
             ("waiting_fetches", "Fetches that have not been answered", &self.waiting_fetches),
+            ("load_level", "0: current; 1: fetch backlog; 2: recovering; 3: behind; 4: overloaded", &self.load_level),
             ("loading_inputs", "Inputs of owned partitions that are not loaded", &self.loading_inputs),
             ("delayed_plans", "Plans that are exceptions to the frontier sent to gateways", &self.delayed_plans),
             ("position", "Position of the newest commit record", &self.position),

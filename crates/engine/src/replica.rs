@@ -22,6 +22,7 @@ use crate::engine::EngineConfig;
 use crate::fetches::Fetches;
 use crate::gateways::{Gateways, Subscriber};
 use crate::input_manager::InputManager;
+use crate::load::LoadLevel;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
 use crate::replacements::Replacements;
@@ -56,10 +57,7 @@ pub(crate) struct EngineReplica {
     pub cost_meter: CostMeter,
     pub promotions: Promotions,
     pub standby_schedule: StandbySchedule,
-    /// Becomes `AvailabilityReport::refuses_standbys`.
-    pub refuses_standbys: bool,
-    /// Becomes `AvailabilityReport::is_busy`.
-    pub is_busy: bool,
+    pub load_level: LoadLevel,
     pub inputs: InputManager,
     pub replacements: Replacements,
     pub past_results: PastResults,
@@ -99,8 +97,7 @@ impl EngineReplica {
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             promotions: Promotions::default(),
             standby_schedule: StandbySchedule::new(config.standby_interval),
-            refuses_standbys: false,
-            is_busy: false,
+            load_level: LoadLevel::Current,
             inputs: InputManager::default(),
             cost_meter: CostMeter::default(),
             replacements: Replacements::new(config.pending_bytes_max),
@@ -230,11 +227,15 @@ impl EngineReplica {
         has_events
     }
 
-    /// Keeps deferred loads and eviction from competing with a backlog of fetches.
-    pub fn postpone_background_work(&mut self, now: Instant) {
-        let end = now + POSTPONEMENT_DURATION;
-        self.inputs.postpone_deferred_loads(end);
-        self.bases.iter_mut().for_each(|bases| bases.postpone_eviction(end));
+    pub fn set_load_level(&mut self, level: LoadLevel, now: Instant) {
+        self.load_level = level;
+        self.metrics.load_level.set(level as i64);
+        self.dataflow.is_congested = level > LoadLevel::Current;
+        if level > LoadLevel::Current {
+            let end = now + POSTPONEMENT_DURATION;
+            self.inputs.postpone_deferred_loads(end);
+            self.bases.iter_mut().for_each(|bases| bases.postpone_eviction(end));
+        }
     }
 
     /// Releases the inputs whose lease has expired, and starts background work. Returns when to call again.

@@ -40,6 +40,7 @@ use self::state::{Blocker, PendingFetch, get_fetch_priority};
 use self::table::{FetchTable, Waiter};
 use crate::bases::Bases;
 use crate::gateways::{Gateways, Subscriber};
+use crate::load::LoadLevel;
 use crate::memory::create_refusal;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastContext;
@@ -58,8 +59,6 @@ const LARGE_PARAMETER_BYTES_MIN: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Fetches {
-    /// While this is set, no standby starts.
-    pub are_updates_behind: bool,
     pub memory_gate: MemoryGate,
     table: FetchTable,
     confirmation: HeadConfirmation,
@@ -86,20 +85,15 @@ impl Fetches {
     pub fn has_room(&self, request: &Fetch, memory_pool: &MemoryPool) -> bool {
         let is_buffer_full = || self.table.get_parameter_bytes() > memory_pool.limit_buffer_bytes(usize::MAX);
         (request.parameters.len() < LARGE_PARAMETER_BYTES_MIN || !is_buffer_full())
-            && (!self.has_backlog() || memory_pool.has_room(Priority::Update))
+            && (self.table.get_count() < FETCH_BACKLOG_COUNT_MIN || memory_pool.has_room(Priority::Update))
     }
 
     pub fn get_waiting_count(&self) -> usize {
         self.table.get_count()
     }
 
-    /// Returns whether so many fetches wait that background work should yield.
+    /// Returns whether so many first results and resumes wait for their start that background work should yield.
     pub fn has_backlog(&self) -> bool {
-        self.table.get_count() >= FETCH_BACKLOG_COUNT_MIN
-    }
-
-    /// Like `has_backlog`, but counts no standby, and no fetch that has started.
-    pub fn has_unstarted_backlog(&self) -> bool {
         self.table.get_queue().get_new_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
@@ -169,7 +163,8 @@ impl Fetches {
             .map(|priority| self.table.iter_waiters(Blocker::Memory(priority)).next());
         let memory_deadlines = memory_waiters.into_iter().flatten();
         let memory_deadline = memory_deadlines.map(|it| self.table.get_fetch(it.fetch).get_memory_deadline()).min();
-        let start_time = self.get_slot_count().map(|slot_count| self.table.get_free_slot_time(slot_count, now));
+        let start_time =
+            self.get_slot_count(replica.load_level).map(|slot_count| self.table.get_free_slot_time(slot_count, now));
         [memory_deadline, start_time, self.confirmation.get_next_request_time(&self.table)].into_iter().flatten().min()
     }
 
@@ -268,20 +263,20 @@ impl Fetches {
     }
 
     /// Returns how many fetches may be in progress when the next one starts, or `None` if none may start.
-    fn get_slot_count(&self) -> Option<usize> {
+    fn get_slot_count(&self, load_level: LoadLevel) -> Option<usize> {
         let queue = self.table.get_queue();
         if queue.get_new_count() > 0 {
             return Some(SLOT_COUNT);
         }
-        (queue.has_new_standbys() && !self.are_updates_behind).then_some(STANDBY_SLOT_COUNT)
+        (queue.has_new_standbys() && load_level == LoadLevel::Current).then_some(STANDBY_SLOT_COUNT)
     }
 
     fn start_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
-        let Some(slot_count) = self.get_slot_count() else { return 0 };
+        let Some(slot_count) = self.get_slot_count(context.replica.load_level) else { return 0 };
         let free_slot_count = self.table.count_free_slots(slot_count, context.environment.get_time());
         let start_count_max = free_slot_count.min(ATTEMPT_COUNT_MAX);
         let mut start_count = 0;
-        while start_count < start_count_max && self.get_slot_count() == Some(slot_count) {
+        while start_count < start_count_max && self.get_slot_count(context.replica.load_level) == Some(slot_count) {
             for id in self.table.run_queued_fetches(FetchQueue::pop_new_fetches) {
                 let attempt = Attempt::new(
                     &mut self.table,

@@ -1,4 +1,4 @@
-//! Whether an engine keeps up with the log. It decides only which work is admitted, never a frontier.
+//! The one measure of an engine's load, computed once per poll. It decides only which work is admitted, never a frontier.
 //!
 //! An engine that catches up after a pause is behind, and needs only to admit less. One that loses further time is
 //! overloaded, and must drop work. The writer's clock distinguishes them. Only its differences are used, so its offset is irrelevant.
@@ -20,10 +20,19 @@ const BUSY_DURATION_MAX: Duration = Duration::from_secs(5);
 
 const LOST_DURATION_MAX: Duration = scale_duration(DELIVERY_LIMIT, 1, 2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Each level also has the consequences of the lower ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LoadLevel {
+    #[default]
     Current,
+    /// Many first results or resumes wait for their start. No standby starts, no live view changes its lane, and deferred
+    /// loads and eviction are postponed.
+    FetchBacklog,
+    /// The engine has been current for less time than it was behind. Gateways learn that it is busy, and open no standby.
+    Recovering,
+    /// Records or served plans are overdue.
     Behind,
+    /// The lag behind the log has grown by `LOST_DURATION_MAX`. The engine drops standbys.
     Overloaded,
 }
 
@@ -40,7 +49,7 @@ pub(crate) struct LagSample {
 }
 
 #[derive(Default)]
-pub(crate) struct UpdateLag {
+pub(crate) struct LoadMeter {
     /// The newest `BEHIND_SAMPLE_COUNT`, oldest first.
     samples: VecDeque<LagSample>,
     /// Present while the engine is behind: how much its lag has grown from its minimum since then.
@@ -49,7 +58,7 @@ pub(crate) struct UpdateLag {
     busy_duration: Duration,
 }
 
-impl UpdateLag {
+impl LoadMeter {
     pub fn is_sample_due(&self, now: Instant) -> bool {
         self.samples.back().is_none_or(|sample| sample.sampled_at + SAMPLE_INTERVAL <= now)
     }
@@ -72,42 +81,41 @@ impl UpdateLag {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
-        self.busy_duration = match self.get_level() {
-            LoadLevel::Current => self.busy_duration.saturating_sub(elapsed),
-            LoadLevel::Behind | LoadLevel::Overloaded => BUSY_DURATION_MAX.min(self.busy_duration + elapsed),
+        self.busy_duration = match self.is_behind_log() || self.has_overdue_plans() {
+            false => self.busy_duration.saturating_sub(elapsed),
+            true => BUSY_DURATION_MAX.min(self.busy_duration + elapsed),
         };
     }
 
-    /// Returns whether the engine is behind, or has been current for less time than it was behind.
-    pub fn is_busy(&self) -> bool {
-        !self.busy_duration.is_zero()
+    fn has_overdue_plans(&self) -> bool {
+        self.samples.back().is_some_and(|sample| sample.overdue_plan_count >= OVERDUE_PLAN_COUNT_MAX)
     }
 
     pub fn is_behind_log(&self) -> bool {
         self.lost_duration.is_some()
     }
 
-    pub fn get_level(&self) -> LoadLevel {
+    pub fn compute_level(&self, has_fetch_backlog: bool) -> LoadLevel {
         match self.lost_duration {
-            None if self.samples.back().is_some_and(|it| it.overdue_plan_count >= OVERDUE_PLAN_COUNT_MAX) => {
-                LoadLevel::Behind
-            }
+            Some(duration) if duration >= LOST_DURATION_MAX => LoadLevel::Overloaded,
+            Some(_) => LoadLevel::Behind,
+            None if self.has_overdue_plans() => LoadLevel::Behind,
+            None if !self.busy_duration.is_zero() => LoadLevel::Recovering,
+            None if has_fetch_backlog => LoadLevel::FetchBacklog,
             None => LoadLevel::Current,
-            Some(duration) if duration < LOST_DURATION_MAX => LoadLevel::Behind,
-            Some(_) => LoadLevel::Overloaded,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::LoadLevel::{Behind, Current, Overloaded};
+    use super::LoadLevel::{Behind, Current, Overloaded, Recovering};
     use super::*;
 
     /// The log has one record per millisecond for 20 s. `get_received_index` maps the elapsed milliseconds to the engine's
     /// newest record, or to `None` while the engine is paused. Returns the levels without repetitions.
     fn list_levels(get_received_index: impl Fn(u64) -> Option<u64>) -> Vec<LoadLevel> {
-        let mut lag = UpdateLag::default();
+        let mut lag = LoadMeter::default();
         let start = Instant::now();
         let mut levels = Vec::from_iter((0..20_000).step_by(100).filter_map(|elapsed_ms| {
             let received_index = get_received_index(elapsed_ms)?.min(elapsed_ms);
@@ -118,7 +126,7 @@ mod tests {
                 record_unix_time_us: 1000 * received_index,
                 overdue_plan_count: 0,
             });
-            Some(lag.get_level())
+            Some(lag.compute_level(false))
         }));
         levels.dedup();
         levels
@@ -127,12 +135,12 @@ mod tests {
     #[test]
     fn report_an_overload_until_the_engine_has_caught_up() {
         let levels = list_levels(|elapsed_ms| Some((elapsed_ms / 2).max((2 * elapsed_ms).saturating_sub(9000))));
-        assert_eq!(levels, [Current, Behind, Overloaded, Behind, Current]);
+        assert_eq!(levels, [Current, Behind, Overloaded, Behind, Recovering, Current]);
     }
 
     #[test]
     fn stay_busy_for_as_long_as_many_plans_were_overdue() {
-        let (mut lag, start) = (UpdateLag::default(), Instant::now());
+        let (mut lag, start) = (LoadMeter::default(), Instant::now());
         let busy_samples = Vec::from_iter((0..50).filter(|&index| {
             lag.add_sample(LagSample {
                 sampled_at: start + index * SAMPLE_INTERVAL,
@@ -141,7 +149,7 @@ mod tests {
                 record_unix_time_us: 0,
                 overdue_plan_count: OVERDUE_PLAN_COUNT_MAX - usize::from(!(10..20).contains(&index)),
             });
-            lag.is_busy()
+            lag.compute_level(true) >= Recovering
         }));
         assert_eq!(busy_samples, Vec::from_iter(10..29));
     }
@@ -154,7 +162,7 @@ mod tests {
             1000..6000 => None,
             _ => Some(2 * elapsed_ms - 11_000),
         };
-        assert_eq!(list_levels(catch_up_after_pause), [Current, Behind, Current]);
+        assert_eq!(list_levels(catch_up_after_pause), [Current, Behind, Recovering, Current]);
         assert_eq!(list_levels(|_| Some(1000)), [Current, Behind]);
     }
 }
