@@ -521,7 +521,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME2 | **open** | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
 | TIME3 | **open** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
 | TIME4 | **open** | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
-| TIME5 | **open** | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
+| TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
 | TIME7 | **open** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
 | TIME8 | **open** | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |

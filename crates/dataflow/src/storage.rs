@@ -99,6 +99,11 @@ impl StoredIndex {
         self.definition.key == other.definition.key
     }
 
+    /// As [`StoredLayout::compute_row_id`].
+    pub fn compute_row_id(&self, primary_key: &[u8]) -> RowId {
+        self.hasher.hash_bytes(primary_key)
+    }
+
     /// Returns false if the position of a row is just its id.
     pub fn is_ordered(&self) -> bool {
         !self.definition.get_order().0.is_empty()

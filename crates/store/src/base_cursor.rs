@@ -1,5 +1,6 @@
 //! Reads a few keys of one index from all layers of a base.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use livejoin_dataflow::StoredIndex;
@@ -12,51 +13,62 @@ use crate::layer::{IdSet, IndexRun, RunKind};
 use crate::layout::{EntryEncoder, get_row_id};
 use crate::merged_cursor::MergedEntry;
 
-/// The entries of one key of a shared run, in the order of the index that is read.
-#[derive(Default)]
-struct SortedKey {
-    encoder: EntryEncoder,
-    entries: Block,
-    index: usize,
+enum Source<'a> {
+    Run(KeyCursor<'a>),
+    /// Each key is copied to `LayerCursor::entries`, in the order of the index that is read.
+    SharedRun(KeyCursor<'a>, EntryEncoder),
+    /// `LayerCursor::entries` has all keys.
+    Entries,
 }
 
 struct LayerCursor<'a> {
-    cursor: KeyCursor<'a>,
-    /// Present if the run is shared.
-    sorted_key: Option<SortedKey>,
+    source: Source<'a>,
+    entries: Block,
+    /// The indexes of those `entries` of the current key that the cursor has not passed.
+    range: Range<usize>,
     /// The number of `BaseCursor::replaced_ids` that belong to this or to a lower layer.
     lower_id_set_count: usize,
 }
 
 impl<'a> LayerCursor<'a> {
-    fn seek(&mut self, starts: &'a [KeyStart<'a>], stored_index: &StoredIndex) -> Result<()> {
-        let entry_key = starts[0].get_entry_key();
-        let Some(SortedKey { encoder, entries, index }) = &mut self.sorted_key else {
-            return self.cursor.seek(starts, entry_key);
-        };
-        entries.clear();
-        self.cursor.seek(starts, starts[0].prefix)?;
-        while let Some(entry) = self.cursor.get_entry() {
-            encoder.push_shared_entry(stored_index, entry, entries);
-            self.cursor.advance()?;
+    fn seek(&mut self, starts: &'a [KeyStart<'a>], index: &StoredIndex) -> Result<()> {
+        let Self { source, entries, range, .. } = self;
+        let (entry_key, prefix) = (starts[0].get_entry_key(), starts[0].prefix);
+        match source {
+            Source::Run(cursor) => cursor.seek(starts, entry_key)?,
+            Source::SharedRun(cursor, encoder) => {
+                entries.clear();
+                cursor.seek(starts, prefix)?;
+                while let Some(entry) = cursor.get_entry() {
+                    encoder.push_shared_entry(index, entry, entries);
+                    cursor.advance()?;
+                }
+                entries.sort_entries();
+                *range = if entry_key == prefix { 0 } else { entries.find_index(entry_key) }..entries.get_entry_count();
+            }
+            Source::Entries => {
+                let start = entries.find_index(entry_key);
+                let key_entries = entries.iter_entries().skip(start).take_while(|entry| entry.key.starts_with(prefix));
+                *range = start..start + key_entries.count();
+            }
         }
-        entries.sort_entries();
-        *index = entries.find_index(entry_key);
         Ok(())
     }
 
     #[inline]
     fn get_entry(&self) -> Option<Entry<'_>> {
-        match &self.sorted_key {
-            Some(key) => key.entries.get_entry(key.index),
-            None => self.cursor.get_entry(),
+        match &self.source {
+            Source::Run(cursor) => cursor.get_entry(),
+            _ => self.entries.get_entry(self.range.clone().next()?),
         }
     }
 
     #[inline]
     fn advance(&mut self) -> Result<()> {
-        let Some(key) = &mut self.sorted_key else { return self.cursor.advance() };
-        key.index += 1;
+        match &mut self.source {
+            Source::Run(cursor) => cursor.advance()?,
+            _ => self.range.start += 1,
+        }
         Ok(())
     }
 }
@@ -76,20 +88,28 @@ impl<'a> BaseCursor<'a> {
     }
 
     /// Adds a layer above the others. `key_bytes` are expected to be read of each key.
-    pub fn push_layer(
+    pub fn push_run(
         &mut self,
         IndexRun { run, kind, .. }: IndexRun,
         replaced_ids: Option<Arc<IdSet>>,
         key_bytes: u64,
         context: JobContext<'a>,
     ) {
+        let source = match kind {
+            RunKind::Shared => Source::SharedRun(KeyCursor::new(run, u64::MAX, context), EntryEncoder::default()),
+            RunKind::AllRows | RunKind::FilteredRows => Source::Run(KeyCursor::new(run, key_bytes, context)),
+        };
+        self.push_source(source, Block::default(), replaced_ids);
+    }
+
+    /// Adds a layer whose sorted `entries` include those of all starts.
+    pub fn push_entries(&mut self, entries: Block, replaced_ids: Option<Arc<IdSet>>) {
+        self.push_source(Source::Entries, entries, replaced_ids);
+    }
+
+    fn push_source(&mut self, source: Source<'a>, entries: Block, replaced_ids: Option<Arc<IdSet>>) {
         self.replaced_ids.extend(replaced_ids);
-        let is_shared = kind == RunKind::Shared;
-        self.layers.push(LayerCursor {
-            cursor: KeyCursor::new(run, if is_shared { u64::MAX } else { key_bytes }, context),
-            sorted_key: is_shared.then(SortedKey::default),
-            lower_id_set_count: self.replaced_ids.len(),
-        });
+        self.layers.push(LayerCursor { source, entries, range: 0..0, lower_id_set_count: self.replaced_ids.len() });
     }
 
     /// Moves to `starts[0]`. The other starts ascend, and are those of the next calls.

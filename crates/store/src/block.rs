@@ -111,6 +111,10 @@ impl Block {
         Some(self.spans.get(index)?.get_entry(&self.bytes))
     }
 
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.spans.iter().map(|span| span.get_entry(&self.bytes))
+    }
+
     /// Returns the index of the first entry at or after `key`.
     pub fn find_index(&self, key: &[u8]) -> usize {
         self.spans.partition_point(|span| span.get_key(&self.bytes) < key)

@@ -8,12 +8,17 @@ use livejoin_dataflow::{RowId, StoredIndex};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use crate::StoreConfig;
 use crate::block::{Block, Entry};
 use crate::error::Result;
 use crate::file::{FileWriter, JobContext};
 use crate::layout::{EntryEncoder, KeyedRow, get_row_id};
 use crate::merged_cursor::MergedCursor;
+use crate::row_locator::{collect_rows, compute_locator_fingerprint, encode_id_key, push_locator};
 use crate::run::{Run, RunCursor, RunWriter};
+
+/// A layer of few but wide rows is sorted once, instead of being scanned by each read.
+const SCANNED_BYTES_MAX: u64 = 32 << 20;
 
 /// The layers of a base, from the bottom to the top.
 pub(crate) type Layers = Arc<[Arc<Layer>]>;
@@ -78,13 +83,15 @@ impl Drop for IdSet {
 pub(crate) struct Layer {
     /// Has all rows. Its file holds all runs that were written with the layer.
     complete_run: Run,
+    /// The run that locates its entries, if the layer is large.
+    locator_run: Option<Run>,
     runs: Mutex<Vec<IndexRun>>,
     /// Held while a run is built, so that it is built once.
     build_lock: Mutex<()>,
     /// The ids of the rows that this layer hides in lower layers. Some may have no such row.
     pub replaced_id_run: Option<Run>,
     replaced_ids: OnceLock<Arc<IdSet>>,
-    /// The ids of its own rows, if it is large.
+    /// The ids of its own rows, if it is large. That is the locator run, unless protocol version 12 wrote the layer.
     pub row_id_run: Option<Run>,
     /// How often reads have passed over a row of this layer that a higher one hides.
     pub skipped_row_count: AtomicU64,
@@ -93,8 +100,11 @@ pub(crate) struct Layer {
 impl Layer {
     /// Returns `None` if no run has all rows.
     pub fn new(runs: Vec<IndexRun>, replaced_id_run: Option<Run>, row_id_run: Option<Run>) -> Option<Self> {
+        let complete_run = runs.iter().find(|run| run.kind == RunKind::AllRows)?;
+        let locator_fingerprint = compute_locator_fingerprint(complete_run.fingerprint);
         Some(Self {
-            complete_run: runs.iter().find(|run| run.kind == RunKind::AllRows)?.run.clone(),
+            complete_run: complete_run.run.clone(),
+            locator_run: runs.iter().find(|run| run.fingerprint == locator_fingerprint).map(|run| run.run.clone()),
             runs: Mutex::new(runs),
             build_lock: Mutex::default(),
             replaced_id_run,
@@ -128,17 +138,26 @@ impl Layer {
         self.runs.lock().expect("no code panics under the lock")
     }
 
-    pub fn has_run(&self, index: &StoredIndex) -> bool {
-        self.lock_runs().iter().any(|run| run.fingerprint == index.get_fingerprint())
+    /// Returns whether a read of `index` needs no build.
+    pub fn is_readable(&self, index: &StoredIndex, config: &StoreConfig) -> bool {
+        self.can_collect_rows(index, config)
+            || self.lock_runs().iter().any(|run| run.fingerprint == index.get_fingerprint())
+    }
+
+    /// Returns whether `collect_rows` can stand in for a run of `index`.
+    pub fn can_collect_rows(&self, index: &StoredIndex, config: &StoreConfig) -> bool {
+        let is_small =
+            || self.get_row_count() < config.large_row_count_min && self.get_file_bytes() <= SCANNED_BYTES_MAX;
+        index.is_primary() && (self.locator_run.is_some() || is_small())
+    }
+
+    /// Returns the sorted entries that the rows with `ids` have in `index`.
+    pub fn collect_rows(&self, ids: &FxHashSet<RowId>, index: &StoredIndex, context: JobContext<'_>) -> Result<Block> {
+        collect_rows(self.complete_run.clone(), self.locator_run.clone(), ids, index, context)
     }
 
     pub fn find_run(&self, index: &StoredIndex) -> Option<IndexRun> {
         self.lock_runs().iter().find(|run| run.fingerprint == index.get_fingerprint()).cloned()
-    }
-
-    /// Returns a run that has the rows of `index`, and may be shared.
-    pub fn get_or_build_readable_run(&self, index: &StoredIndex, context: JobContext<'_>) -> Result<IndexRun> {
-        self.find_run(index).map_or_else(|| Ok(IndexRun::new(index, self.get_or_build_run(index, context)?)), Ok)
     }
 
     /// Returns a run in the order of `index`.
@@ -151,12 +170,25 @@ impl Layer {
         if let Some(run) = find_own_run() {
             return Ok(run);
         }
-        let run = sort_run(&self.complete_run, index, context)?;
+        let mut encoder = EntryEncoder::default();
+        let push_row =
+            |entry: Entry<'_>, entries: &mut _| encoder.push_row(index, KeyedRow::decode(entry.value), entries);
+        let run = write_run_file(sort_run(self.complete_run.clone(), push_row, context)?, context)?;
         let mut runs = self.lock_runs();
         runs.retain(|run| run.fingerprint != index.get_fingerprint());
         runs.push(IndexRun::new(index, run.clone()));
         context.shared.config.metrics.index_builds.inc();
         Ok(run)
+    }
+
+    /// Returns cursors that together have the locators of this layer's entries in `index`.
+    pub fn scan_locators(&self, index: &StoredIndex, context: JobContext<'_>) -> Result<Vec<RunCursor>> {
+        let fingerprint = compute_locator_fingerprint(index.get_fingerprint());
+        let run = self.lock_runs().iter().find(|run| run.fingerprint == fingerprint).map(|run| run.run.clone());
+        match run {
+            Some(run) => Ok(vec![RunCursor::scan(run, context)?]),
+            None => sort_run(self.get_or_build_run(index, context)?, push_locator, context),
+        }
     }
 
     /// Returns a cursor over the ids of this layer's rows, in ascending order.
@@ -194,14 +226,10 @@ impl Layer {
 }
 
 /// Returns a cursor over `ids` as the entries of an index with an empty key, no order and no values.
-pub(crate) fn sort_row_ids(mut ids: Vec<RowId>) -> RunCursor {
+fn sort_row_ids(mut ids: Vec<RowId>) -> RunCursor {
     ids.sort_unstable();
     let mut entries = Block::default();
-    let mut key = [0; 1 + size_of::<RowId>()];
-    for id in ids {
-        key[1..].copy_from_slice(&id.to_be_bytes());
-        entries.push_entry(Entry { key: &key, value: &[] });
-    }
+    ids.into_iter().for_each(|id| entries.push_entry(Entry { key: &encode_id_key(id), value: &[] }));
     RunCursor::from_entries(entries)
 }
 
@@ -215,14 +243,17 @@ pub(crate) fn write_id_run(mut ids: Vec<RowId>, file: &mut FileWriter<'_>) -> Re
     writer.finish_run()
 }
 
-/// Writes the rows of `source` in the order of `index`, by an external sort.
-fn sort_run(source: &Run, index: &StoredIndex, context: JobContext<'_>) -> Result<Run> {
-    let mut encoder = EntryEncoder::default();
+/// Returns cursors that together have the entries which `push_entry` derives from those of `source`, by an external sort.
+fn sort_run(
+    source: Run,
+    mut push_entry: impl FnMut(Entry<'_>, &mut Block),
+    context: JobContext<'_>,
+) -> Result<Vec<RunCursor>> {
     let mut entries = Block::default();
     let mut spilled_runs = Vec::new();
-    let mut cursor = RunCursor::scan(source.clone(), context)?;
+    let mut cursor = RunCursor::scan(source, context)?;
     while let Some(entry) = cursor.get_entry() {
-        encoder.push_row(index, KeyedRow::decode(entry.value), &mut entries);
+        push_entry(entry, &mut entries);
         if entries.get_entry_bytes() >= context.shared.config.sorted_bytes_max {
             spilled_runs.push(write_run_file(vec![RunCursor::from_entries(std::mem::take(&mut entries))], context)?);
         }
@@ -230,7 +261,7 @@ fn sort_run(source: &Run, index: &StoredIndex, context: JobContext<'_>) -> Resul
     }
     let mut cursors = spilled_runs.into_iter().map(|run| RunCursor::scan(run, context)).collect::<Result<Vec<_>>>()?;
     cursors.push(RunCursor::from_entries(entries));
-    write_run_file(cursors, context)
+    Ok(cursors)
 }
 
 fn write_run_file(cursors: Vec<RunCursor>, context: JobContext<'_>) -> Result<Run> {

@@ -37,6 +37,7 @@ mod merge_queue;
 mod merged_cursor;
 mod metrics;
 mod read;
+mod row_locator;
 mod run;
 mod store;
 

@@ -16,9 +16,10 @@ use crate::StoreConfig;
 use crate::block::Block;
 use crate::error::Result;
 use crate::file::{FileWriter, JobContext};
-use crate::layer::{IdSet, IndexRun, Layer, RunKind, sort_row_ids, write_id_run};
+use crate::layer::{IdSet, IndexRun, Layer, RunKind, write_id_run};
 use crate::layout::{EntryEncoder, KeyedRow, Layout, get_row_id};
 use crate::merged_cursor::{MergedCursor, WrittenRun};
+use crate::row_locator::{compute_locator_fingerprint, push_locator};
 use crate::run::{Run, RunCursor};
 
 const LAYER_SIZE_RATIO: u64 = 4;
@@ -53,11 +54,7 @@ impl<'a> NetChanges<'a> {
         self.indexes_by_id.keys().copied()
     }
 
-    fn list_put_ids(&self) -> Vec<RowId> {
-        self.indexes_by_id.iter().filter(|(_, index)| self.rows[**index].is_some()).map(|(id, _)| *id).collect()
-    }
-
-    fn sort_entries(&self, index: &StoredIndex, layout: &Layout) -> RunCursor {
+    fn encode_entries(&self, index: &StoredIndex, layout: &Layout) -> Block {
         let mut encoder = EntryEncoder::default();
         let mut entries = Block::default();
         let mut buffer = Vec::new();
@@ -65,7 +62,7 @@ impl<'a> NetChanges<'a> {
             let row = layout.source.select_columns(row, &mut buffer);
             encoder.push_row(index, KeyedRow { primary_key, row }, &mut entries);
         }
-        RunCursor::from_entries(entries)
+        entries
     }
 }
 
@@ -97,6 +94,9 @@ impl LayerRewrite<'_> {
         let id_sets = self.layers.iter().map(|layer| layer.read_replaced_ids(context)).collect::<Result<Vec<_>>>()?;
         let changed_ids =
             (!self.layers.is_empty()).then(|| Arc::new(IdSet::new(self.changes.iter_ids().collect(), context)));
+        let large_row_count_min = context.shared.config.large_row_count_min;
+        let lower_row_count: u64 = self.layers.iter().map(|layer| layer.get_row_count()).sum();
+        let mut changed_locators = Block::default();
         let mut runs = Vec::new();
         let mut shareable_runs: Vec<(&StoredIndex, Run)> = Vec::new();
         for index in &self.layout.indexes {
@@ -108,7 +108,11 @@ impl LayerRewrite<'_> {
             for (layer, ids) in self.layers.iter().zip(&id_sets) {
                 cursor.push_layer(RunCursor::scan(layer.get_or_build_run(index, context)?, context)?, ids.clone());
             }
-            cursor.push_layer(self.changes.sort_entries(index, self.layout), changed_ids.clone());
+            let entries = self.changes.encode_entries(index, self.layout);
+            if runs.is_empty() && lower_row_count + entries.get_entry_count() as u64 >= large_row_count_min {
+                entries.iter_entries().for_each(|entry| push_locator(entry, &mut changed_locators));
+            }
+            cursor.push_layer(RunCursor::from_entries(entries), changed_ids.clone());
             let WrittenRun { run, largest_key_bytes } = cursor.write_run(file)?;
             if index.has_all_rows() && largest_key_bytes <= SHARED_KEY_BLOCKS_MAX * context.shared.config.block_bytes {
                 shareable_runs.push((index, run.clone()));
@@ -116,13 +120,17 @@ impl LayerRewrite<'_> {
             runs.push(IndexRun::new(index, run));
         }
         let mut row_id_run = None;
-        if runs[0].run.entry_count >= context.shared.config.large_row_count_min {
+        if runs[0].run.entry_count >= large_row_count_min {
             let mut cursor = MergedCursor::default();
             for (layer, ids) in self.layers.iter().zip(&id_sets) {
-                cursor.push_layer(layer.scan_row_ids(context)?, ids.clone());
+                let mut ids = ids.clone();
+                let scans = layer.scan_locators(&self.layout.indexes[0], context)?;
+                scans.into_iter().for_each(|scan| cursor.push_layer(scan, ids.take()));
             }
-            cursor.push_layer(sort_row_ids(self.changes.list_put_ids()), changed_ids);
-            row_id_run = Some(cursor.write_run(file)?.run);
+            cursor.push_layer(RunCursor::from_entries(changed_locators), changed_ids);
+            let run = row_id_run.insert(cursor.write_run(file)?.run).clone();
+            let fingerprint = compute_locator_fingerprint(runs[0].fingerprint);
+            runs.push(IndexRun { fingerprint, kind: RunKind::FilteredRows, run });
         }
         let new_ids = self.changes.iter_ids().filter(|id| self.replacing_ids.is_none_or(|ids| ids.contains(id)));
         let ids = id_sets.iter().flatten().flat_map(|ids| ids.iter_ids()).chain(new_ids);

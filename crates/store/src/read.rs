@@ -21,7 +21,7 @@ use crate::error::Result;
 use crate::file::{JobContext, SharedState};
 use crate::jobs::{Completion, Jobs};
 use crate::key_cursor::KeyStart;
-use crate::layer::Layers;
+use crate::layer::{IndexRun, Layers};
 use crate::layout::{KeyedRow, append_key_prefix};
 use crate::merged_cursor::MergedEntry;
 
@@ -131,7 +131,7 @@ impl ReadQueue {
         round: &mut ReadRound,
         jobs: &Jobs,
     ) -> Option<CompletedRead> {
-        if layers.iter().any(|layer| !layer.has_run(&read.request.index)) {
+        if layers.iter().any(|layer| !layer.is_readable(&read.request.index, &jobs.shared.config)) {
             if self.indexing_inputs.insert(read.request.input) {
                 let seek = Seek { read, layers };
                 jobs.submit(Lane::Load, move |context| Completion::Index(seek.complete(context)));
@@ -233,15 +233,25 @@ impl Seek {
     }
 
     fn create_cursor<'a>(&'a self, context: JobContext<'a>) -> Result<BaseCursor<'a>> {
-        let ReadRequest { index, row_count, .. } = &self.read.request;
+        let ReadRequest { index, row_count, starts, .. } = &self.read.request;
         let key_bytes = (*row_count as u64).saturating_mul(EXPECTED_ENTRY_BYTES);
         let mut cursor = BaseCursor::new(index, self.layers.len());
         for layer in self.layers.iter() {
-            let run = layer.get_or_build_readable_run(index, context)?;
-            cursor.push_layer(run, layer.load_replaced_ids(context)?, key_bytes, context);
+            let replaced_ids = layer.load_replaced_ids(context)?;
+            match layer.find_run(index) {
+                Some(run) => cursor.push_run(run, replaced_ids, key_bytes, context),
+                None if layer.can_collect_rows(index, &context.shared.config) => {
+                    let ids = starts.iter().map(|start| index.compute_row_id(&start.key)).collect();
+                    cursor.push_entries(layer.collect_rows(&ids, index, context)?, replaced_ids);
+                }
+                None => {
+                    let run = IndexRun::new(index, layer.get_or_build_run(index, context)?);
+                    cursor.push_run(run, replaced_ids, key_bytes, context);
+                }
+            }
         }
         for layer in self.read.base.iter().flat_map(|base| base.0.changes.iter()) {
-            cursor.push_layer(layer.get_run(index), None, key_bytes, context);
+            cursor.push_run(layer.get_run(index), None, key_bytes, context);
         }
         Ok(cursor)
     }

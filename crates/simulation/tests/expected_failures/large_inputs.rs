@@ -82,7 +82,6 @@ fn measure_rewind_on_slow_disk(comment_count: i64, seed: u64) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "TIME5: the first rewind of a stored row sorts its whole input")]
 fn deliver_in_time_after_a_rewind_of_one_row_of_a_large_input() {
     assert!(measure_rewind_on_slow_disk(100, 1) <= DELIVERY_DELAY_MAX);
     // About a quarter of the settings that an engine draws show the delay.

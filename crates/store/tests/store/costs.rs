@@ -223,3 +223,21 @@ fn start_an_urgent_read_ahead_of_submitted_jobs() {
     driver.disk.run_job(0);
     assert!(matches!(&driver.store.poll(driver.now)[..], [StoreEvent::Read { request, .. }] if request.is_urgent));
 }
+
+#[test]
+fn read_by_primary_key_without_building_an_index() {
+    for row_count in [1000, ROW_COUNT] {
+        let mut driver = Driver::new(StoreConfig::default());
+        let layout = create_layout(&[BY_LIST]);
+        driver.load_rows(&layout, encode_items(0..row_count, "title"));
+        driver.merge_changes(encode_items([7], "new"), 2);
+        let metrics = driver.config.metrics.clone();
+        let (read_bytes, written_bytes) = (metrics.read_bytes.get(), metrics.written_bytes.get());
+        let index = layout.get_primary_index();
+        assert_eq!(driver.read_rows(driver.create_request(&index, 777, 1)), encode_items([777], "title"));
+        assert!(metrics.read_bytes.get() - read_bytes < 64 << 10);
+        assert_eq!(driver.read_rows(driver.create_request(&index, 7, 1)), encode_items([7], "new"));
+        assert_eq!(driver.read_rows(driver.create_request(&index, ROW_COUNT, 1)), [0u8; 0]);
+        assert_eq!((metrics.index_builds.get(), metrics.written_bytes.get()), (0, written_bytes));
+    }
+}
