@@ -1,6 +1,7 @@
 //! A client of the gateway protocol that applies results strictly and resumes after a disconnect.
 
 mod compact;
+mod connect;
 mod error;
 mod gateway_order;
 mod gateway_socket;

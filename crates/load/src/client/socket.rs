@@ -20,6 +20,7 @@ use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::frame::{Frame, FrameHeader};
 
+use super::connect::connect_stream;
 use super::receive::{enable_timestamps, poll_receive};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -61,7 +62,7 @@ impl Socket {
             request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
         }
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-        let mut stream = TcpStream::connect((host.as_str(), request.uri().port_u16().unwrap_or(default_port))).await?;
+        let mut stream = connect_stream(&host, request.uri().port_u16().unwrap_or(default_port)).await?;
         stream.set_nodelay(true)?;
         enable_timestamps(&stream)?;
         // Closing with a reset leaves no TIME_WAIT entry, so reconnect storms do not exhaust the ephemeral ports.
