@@ -82,6 +82,11 @@ impl InputManager {
         !self.stored_partitions.is_empty() && !self.is_ownership_set
     }
 
+    /// Returns whether `set_owned_partitions` has been called, and all owned inputs are loaded.
+    pub fn has_loaded_ownership(&self) -> bool {
+        self.is_ownership_set && self.loading.is_empty()
+    }
+
     pub fn has_partitions(&self, partitions: &[PartitionId]) -> bool {
         self.ownership.has_partitions(partitions)
     }

@@ -143,7 +143,7 @@ impl EngineReplica {
             return self.abandon_replacement(reader, input);
         };
         let Replacement { version, base, .. } = self.replacements.inputs.get_mut(&input).expect("it has a snapshot");
-        let proof = reader.create_proof(*version);
+        let proof = reader.create_proof(input, *version);
         let base = *base.insert(BaseVersion { version: *version, last_change_position, proof });
         self.bases.iter_mut().for_each(|bases| bases.get_store_mut().finish_load(input, base));
     }

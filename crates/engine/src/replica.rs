@@ -167,7 +167,7 @@ impl EngineReplica {
     }
 
     pub fn finish_load(&mut self, reader: &LogReader, input: InputId, version: Version, last_change_position: u64) {
-        let base = BaseVersion { version, last_change_position, proof: reader.create_proof(version) };
+        let base = BaseVersion { version, last_change_position, proof: reader.create_proof(input, version) };
         match &mut self.bases {
             Some(bases) => bases.finish_load(&mut self.dataflow, input, base),
             None => self.dataflow.finish_load(input, version, last_change_position),
@@ -211,13 +211,14 @@ impl EngineReplica {
         let has_events = !events.is_empty();
         for event in events {
             match event {
-                BaseEvent::Opened(bases) => {
+                BaseEvent::Opened(bases, intervals) => {
                     self.inputs.set_stored_inputs(bases.iter().map(|(input, _)| *input));
                     for (input, BaseVersion { version, proof, .. }) in bases {
                         if let Some(proof) = proof {
                             reader.offer_held_rows(input, HeldRows { version, proof });
                         }
                     }
+                    intervals.into_iter().for_each(|it| reader.offer_held_interval(it.input, it.interval, it.changes));
                 }
                 BaseEvent::RowsRead(input) => self.backlog.handle_rows_read(input),
                 BaseEvent::History(event) => self.past_results.handle_store_event(&mut self.dataflow, *event),
@@ -248,6 +249,9 @@ impl EngineReplica {
             self.cancel_replacement(reader, input);
             assert!(self.discard_input(input).is_empty(), "input {input:?} has views but no plan");
         }
+        if self.inputs.has_loaded_ownership() {
+            reader.discard_held_intervals();
+        }
         let storage_deadline =
             self.bases.as_mut().and_then(|bases| bases.run_maintenance(&mut self.dataflow, &self.backlog, reader, now));
         let is_sorting = self.bases.as_ref().is_some_and(|bases| bases.get_sorting_count() >= SORTING_COUNT_MAX);
@@ -273,6 +277,7 @@ impl EngineReplica {
 
     pub fn queue_rewind(&mut self, input: InputId, range: VersionRange, now: Instant) {
         self.replacements.add_record(input, range, &[]);
+        self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
         self.activate_input(input, now);
         self.backlog.queue_rewind(input, range);
     }
@@ -293,6 +298,7 @@ impl EngineReplica {
     ) {
         self.replacements.add_record(input, range, parts);
         if let Some(bases) = &mut self.bases {
+            bases.add_journal_record(input, range, parts, now);
             bases.limit_changes(&self.dataflow, &self.backlog, reader, input, parts.iter().map(Bytes::len).sum());
             if bases.try_keep_record(&self.dataflow, input, range, parts, now) {
                 return;

@@ -114,6 +114,7 @@ pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let store_config = StoreConfig {
         cache_bytes: default_store.cache_bytes.min(buffer_bytes_max / 2),
         sorted_bytes_max: default_store.sorted_bytes_max.min(buffer_bytes_max / SORT_MEMORY_FACTOR),
+        journal_bytes_max: default_store.journal_bytes_max.min(buffer_bytes_max),
         ..default_store
     };
     let store = directory.map(|directory| open_store(&directory, store_config, job_completed.clone(), &mut registry));

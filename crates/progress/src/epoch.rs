@@ -32,6 +32,17 @@ pub struct VersionProof {
     pub record_index_min: u64,
 }
 
+/// The versions above `previous` through `version`, with the evidence that a log has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VersionInterval {
+    pub previous: Version,
+    pub version: Version,
+    /// The end of the same or a later record of that log.
+    pub head: Version,
+    /// Has the epoch of `head`, and a record index that holds for `version`.
+    pub proof: VersionProof,
+}
+
 impl EpochHistory {
     /// Takes every record in order, described as if it started its epoch.
     pub fn add_record(&mut self, start: EpochStart) {

@@ -8,7 +8,7 @@ mod timeline;
 mod tracker;
 mod version;
 
-pub use epoch::{EpochHistory, EpochStart, VersionProof};
+pub use epoch::{EpochHistory, EpochStart, VersionInterval, VersionProof};
 pub use frontier::{Frontier, Frontiers};
 pub use position_gap::{PositionGap, PositionGaps};
 pub use protocol_range::{Incompatibility, ProtocolRange, ProtocolVersion};

@@ -33,6 +33,12 @@ impl TimelineHistory {
         later_forks.map(|fork| fork.position).fold(version.position, u64::min)
     }
 
+    /// Returns the version of the commit at `position` in the history of `timeline`.
+    pub fn get_commit_version(&self, position: u64, timeline: u32) -> Version {
+        let fork = self.forks.iter().rfind(|fork| fork.timeline <= timeline && fork.position < position);
+        Version::new(fork.unwrap_or(&Version::INITIAL).timeline, position)
+    }
+
     /// Returns whether a later fork discarded `version`.
     pub fn is_discarded(&self, version: Version) -> bool {
         self.find_discarding_fork(version).is_some()

@@ -20,7 +20,7 @@ use crate::record_times::RecordTime;
 /// That bounds the parts that wait for their input's rows, and the time that an urgent load queues.
 const GROUP_STREAM_COUNT: usize = 64;
 const ACTIVE_STREAM_COUNT_MAX: usize = 128;
-/// Replaces the above after `LogReader::prefer_throughput`. A group takes two round trips however small its streams are.
+/// Replaces the above after `LogReader::prefer_throughput`, and while rows are held. A group takes two round trips however small its streams are.
 const THROUGHPUT_ACTIVE_STREAM_COUNT_MAX: usize = 512;
 
 #[derive(Default)]
@@ -145,8 +145,12 @@ impl LogReader {
         while !self.feed.urgent_queue.is_empty() {
             self.follow_group(environment, feed_index, |feed| feed.urgent_queue.pop_front());
         }
-        let active_stream_count_max =
-            if self.prefers_throughput { THROUGHPUT_ACTIVE_STREAM_COUNT_MAX } else { ACTIVE_STREAM_COUNT_MAX };
+        let has_small_loads = !self.held_inputs.inputs.is_empty();
+        let active_stream_count_max = if self.prefers_throughput || has_small_loads {
+            THROUGHPUT_ACTIVE_STREAM_COUNT_MAX
+        } else {
+            ACTIVE_STREAM_COUNT_MAX
+        };
         while !self.feed.background_queue.is_empty()
             && self.feed.requests.len() * GROUP_STREAM_COUNT + self.loads.get_active_stream_count()
                 < active_stream_count_max
@@ -206,7 +210,8 @@ impl LogReader {
     /// Loads an input that the filter includes as of the head, which is exactly where its records continue.
     pub(crate) fn start_loading(&mut self, source: InputSource) {
         let state = self.state.as_ref().expect("the feed is open");
-        let (head, held) = (state.head, self.held_inputs.take_proven_point(source.input, state));
+        let (head, held) =
+            (state.head, self.held_inputs.take_load_start(source.input, state.head.version, &state.timelines));
         self.inputs.reset_input(source, Phase::Loading, head);
         self.held_inputs.sample_head(head, true);
         self.loads.start_load(source, None, LoadPoint::for_record(head), held);

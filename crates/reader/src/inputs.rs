@@ -59,8 +59,8 @@ pub(crate) struct Input {
     pub phase: Phase,
     /// The record as of which the rows are loaded. Meaningful from `Phase::Loading` on.
     pub start: RecordPoint,
-    /// The version of the newest record after `start` that named or rewound the input.
-    newest_version: Option<Version>,
+    /// The version and the index of the newest record after `start` that named or rewound the input.
+    newest_record: Option<(Version, u64)>,
     /// At or above the position of the newest change in the loaded rows.
     last_loaded_position: u64,
     pending_bytes: usize,
@@ -75,7 +75,13 @@ impl Input {
 
     /// Returns whether the input may hold or expect a change above `position`.
     pub fn has_change_above(&self, position: u64) -> bool {
-        self.is_started() && self.newest_version.map_or(self.last_loaded_position, |newest| newest.position) > position
+        self.is_started()
+            && self.newest_record.map_or(self.last_loaded_position, |(version, _)| version.position) > position
+    }
+
+    /// Returns the index of the record at `version`, if that is the input's newest.
+    pub fn find_record_index(&self, version: Version) -> Option<u64> {
+        self.newest_record.filter(|record| record.0 == version).map(|(_, index)| index)
     }
 
     /// Returns whether the input is being loaded as of a version that a fork at `position` discards.
@@ -128,7 +134,7 @@ impl Inputs {
             source,
             phase,
             start,
-            newest_version: None,
+            newest_record: None,
             last_loaded_position,
             pending_bytes: 0,
             window_end: None,
@@ -146,7 +152,7 @@ impl Inputs {
     /// Records that the fork at `version` discards changes of `input`. Call `release_changes` afterwards.
     pub fn announce_fork(&mut self, input: InputId, version: Version, record_index: u64) -> Result<(), ProgressError> {
         self.tracker.announce_update(input, version)?.record_index = record_index;
-        self.add_pending_bytes(input, SLOT_BYTES).newest_version = Some(version);
+        self.add_pending_bytes(input, SLOT_BYTES).newest_record = Some((version, record_index));
         Ok(())
     }
 
@@ -162,7 +168,7 @@ impl Inputs {
         (record.record_index, record.announced_at) = (id.record_index, Some(now));
         record.slots.push((id, None));
         record.missing_count += 1;
-        self.add_pending_bytes(input, SLOT_BYTES).newest_version = Some(version);
+        self.add_pending_bytes(input, SLOT_BYTES).newest_record = Some((version, id.record_index));
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::event::SnapshotId;
+use crate::held_rows::LoadStart;
 use crate::inputs::InputSource;
 use crate::servers::Servers;
 
@@ -59,9 +60,20 @@ struct Job {
     point: LoadPoint,
     remaining_stream_count: usize,
     last_change_position: u64,
+    /// The changes that precede those from the log, until they are passed on.
+    held_changes: Vec<Bytes>,
     /// For a load of changes only: those that have arrived, and their size.
     changes: Vec<Bytes>,
     change_bytes: usize,
+}
+
+impl Job {
+    fn take_changes(&mut self) -> Vec<Bytes> {
+        self.change_bytes = 0;
+        let mut changes = std::mem::take(&mut self.held_changes);
+        changes.append(&mut self.changes);
+        changes
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -116,8 +128,9 @@ impl Loads {
         source: InputSource,
         snapshot: Option<SnapshotId>,
         point: LoadPoint,
-        held: Option<HeldPoint>,
+        held: Option<LoadStart>,
     ) {
+        let (held, held_changes) = held.map(|start| (start.point, start.changes)).unzip();
         self.next_id += 1;
         let (target, generation) = (LoadTarget { input: source.input, snapshot }, self.next_id);
         let streams = source.get_streams();
@@ -127,6 +140,7 @@ impl Loads {
             point,
             remaining_stream_count: streams.len(),
             last_change_position: 0,
+            held_changes: held_changes.unwrap_or_default(),
             changes: Vec::new(),
             change_bytes: 0,
         };
@@ -271,8 +285,7 @@ impl Loads {
         if job.change_bytes <= total_bytes_max / CHANGE_BATCH_DIVISOR && total_bytes <= total_bytes_max {
             return None;
         }
-        job.change_bytes = 0;
-        Some(std::mem::take(&mut job.changes))
+        Some(job.take_changes())
     }
 
     /// Returns the targets that the end of this request finishes.
@@ -291,7 +304,7 @@ impl Loads {
                     None => LoadResult::Complete { last_change_position: job.last_change_position },
                     Some(held) => LoadResult::CaughtUp {
                         last_change_position: job.last_change_position.max(held.position),
-                        changes: std::mem::take(&mut job.changes),
+                        changes: job.take_changes(),
                     },
                 },
                 LoadOutcome::Unavailable => {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
-use livejoin_progress::{Frontier, Frontiers, Version, VersionProof};
+use livejoin_progress::{Frontier, Frontiers, Version, VersionInterval, VersionProof};
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::{ProbeRelay, WriterStatus};
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, SnapshotOutcome, StalledInput};
 use crate::feed::Feed;
-use crate::held_rows::{HeldInputs, HeldRows};
+use crate::held_rows::{HeldInputs, HeldRows, LoadStart};
 use crate::inputs::{InputSource, Inputs, Phase, Priority};
 use crate::loads::{LoadPoint, LoadResult, LoadTarget, Loads};
 use crate::metrics::ReaderMetrics;
@@ -185,13 +185,35 @@ impl LogReader {
         self.held_inputs.inputs.insert(input, rows);
     }
 
-    /// Returns what a later process needs to offer rows as of `version`, the end of a record that the feed has passed.
+    /// Declares all changes of `input` in `interval`, in order. If they continue its held rows, after the intervals that were
+    /// offered before, its next load returns them without reading them from the log.
+    pub fn offer_held_interval(&mut self, input: InputId, interval: VersionInterval, changes: Bytes) {
+        self.held_inputs.intervals.entry(input).or_default().push((interval, changes));
+    }
+
+    /// Frees the intervals of the inputs that have not started to load.
+    pub fn discard_held_intervals(&mut self) {
+        self.held_inputs.intervals = FxHashMap::default();
+    }
+
+    /// Returns the `head` and the `proof` of any [`VersionInterval`] that ends between `oldest_version` and the feed's head.
+    pub fn create_interval_proof(&self, oldest_version: Version) -> Option<(Version, VersionProof)> {
+        let head = self.state.as_ref()?.head.version;
+        let record_index_min = self.held_inputs.find_record_index_min(oldest_version);
+        Some((head, VersionProof { epoch_id: self.held_inputs.epochs.find_epoch_id(head)?, record_index_min }))
+    }
+
+    /// Returns what a later process needs to offer the rows of `input` as of `version`, which the feed has passed.
     ///
     /// A discarded version has none. Its rows may carry the lowered positions of the rewind, which are wrong in a log
     /// that is restored to before that rewind.
-    pub fn create_proof(&self, version: Version) -> Option<VersionProof> {
+    pub fn create_proof(&self, input: InputId, version: Version) -> Option<VersionProof> {
         let is_discarded = self.get_log_state().is_some_and(|state| state.timelines.is_discarded(version));
-        self.held_inputs.create_proof(version).filter(|_| !is_discarded)
+        let epoch_id = self.held_inputs.epochs.find_epoch_id(version).filter(|_| !is_discarded)?;
+        // With the exact index, the log reads no block of an idle input.
+        let record_index = self.inputs.get_input(input).and_then(|state| state.find_record_index(version));
+        let record_index_min = record_index.unwrap_or_else(|| self.held_inputs.find_record_index_min(version));
+        Some(VersionProof { epoch_id, record_index_min })
     }
 
     /// Makes the servers hold back the rows of all loads and snapshots. Those in transit still arrive.
@@ -255,8 +277,8 @@ impl LogReader {
         let snapshot = SnapshotId(self.create_request_id());
         let record_index = self.state.as_ref().map_or(0, |state| state.head.index);
         for (source, held) in sources {
-            let held = held.map(HeldRows::get_point);
-            if held.is_some_and(|held| held.position >= changes_through.unwrap_or(as_of.position)) {
+            let held = held.map(LoadStart::from);
+            if held.as_ref().is_some_and(|held| held.point.position >= changes_through.unwrap_or(as_of.position)) {
                 let (input, outcome) = (source.input, SnapshotOutcome::CaughtUp);
                 self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, outcome });
             } else {

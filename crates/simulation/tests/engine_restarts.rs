@@ -8,7 +8,7 @@ use livejoin_primary::Request;
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
-use livejoin_simulation::{Fault, Injector, Query, Simulation, SimulationConfig, View};
+use livejoin_simulation::{Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, View};
 use livejoin_test_network::LinkLimits;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -81,6 +81,58 @@ fn fetch_only_the_changes_and_resume_tabs_from_them() {
 }
 
 #[test]
+fn fetch_no_change_that_the_previous_process_has_received() {
+    let mut simulation = start_simulation(SimulationConfig::default());
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    run_load(&mut simulation, 2 * SECOND);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    run_load(&mut simulation, 2 * SECOND);
+    let node = stop_engine(&mut simulation);
+    let count_loaded_bytes =
+        |it: &Simulation| it.cluster.hosts.iter().map(|host| host.log_metrics.loaded_bytes.get()).sum::<u64>();
+    let initial_byte_count = count_loaded_bytes(&simulation);
+    simulation.cluster.start_process(node).unwrap();
+    simulation.wait_until_ready();
+    assert_eq!(count_loaded_bytes(&simulation), initial_byte_count);
+    simulation.verify_convergence();
+}
+
+#[test]
+fn resume_from_the_newest_changes_of_a_catch_up_that_exceeds_the_history() {
+    let config = SimulationConfig {
+        engine_count: 2,
+        tab_count: 1,
+        partition_count: 1,
+        history_bytes_max: 100_000,
+        slice_rows_max: Some(1024),
+        in_memory_probability: 0.0,
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.wait_until_ready();
+    simulation.run_for(2 * SECOND);
+    let insert_issues = |simulation: &mut Simulation, batch_index: i64| {
+        let create_issue =
+            |id: i64| Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+        let operations = (batch_index * 50 + 1..=batch_index * 50 + 50).map(create_issue).collect();
+        simulation.writers.add_transaction(&mut simulation.history, operations);
+        simulation.run_for(SECOND / 10);
+    };
+    let node = stop_engine(&mut simulation);
+    (0..100).for_each(|batch_index| insert_issues(&mut simulation, batch_index));
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    simulation.cluster.crash_process(node + 1, false);
+    insert_issues(&mut simulation, 100);
+    let loaded_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+    simulation.cluster.start_process(node).unwrap();
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    assert_eq!(simulation.cluster.engine_metrics.loaded_inputs.get(), loaded_count);
+    assert!(simulation.tabs[0].statistics.reset_counts.is_empty());
+    assert_eq!(simulation.cluster.engine_metrics.log_reads.get(), 0);
+}
+
+#[test]
 fn fetch_only_the_changes_although_they_exceed_the_buffers() {
     let config =
         SimulationConfig { partition_count: 1, history_bytes_max: 2000, pending_bytes_max: 3000, ..Default::default() };
@@ -95,14 +147,22 @@ fn fetch_only_the_changes_although_they_exceed_the_buffers() {
     assert_eq!(start_engine(&mut simulation, node), ONLY_CHANGES);
 }
 
+/// Deletes all but the first `file_count` files of a first process.
+fn shorten_journal(disk: &MemoryDisk, file_count: u64) {
+    let is_later =
+        |name: &String| name.strip_prefix("changes-").is_some_and(|it| it.parse::<u64>().unwrap() >= file_count);
+    disk.list_files().unwrap().into_iter().filter(is_later).for_each(|name| disk.remove_file(&name).unwrap());
+}
+
 #[test]
 fn undo_a_rewind_exactly_after_a_retried_fetch_of_changes() {
     const TEAM_COUNT: i64 = 12;
     let is_changes =
         |message: &Message| matches!(message, Message::ReaderResponse(ReaderResponse::SnapshotChanges { .. }));
-    for transfer_ms in (100..=600).step_by(100) {
+    for (transfer_ms, journal_file_count) in (100..=600).step_by(100).flat_map(|it| [(it, 0), (it, 3)]) {
         let mut simulation = start_simulation(SimulationConfig { team_count: TEAM_COUNT, ..Default::default() });
         let node = stop_engine(&mut simulation);
+        shorten_journal(&simulation.cluster.hosts[node].disk, journal_file_count);
         let limits = LinkLimits { bytes_per_second: 10_000, extra_delay: Duration::ZERO };
         simulation.cluster.network.limit_links(node, limits);
         simulation.recorded_messages = Some(Vec::new());

@@ -42,6 +42,12 @@ pub(crate) struct FoundInput {
     pub base: Base,
 }
 
+impl FoundInput {
+    pub fn without_rows(input: InputId, format: Arc<RowFormat>, version: BaseVersion) -> Self {
+        Self { input, format, old_bases: Vec::new(), base: Base { version, layers: Layers::default() } }
+    }
+}
+
 enum Schema {
     Found(Arc<RowFormat>),
     Adopted(Arc<Layout>),
@@ -196,7 +202,7 @@ impl Catalog {
     }
 
     /// Makes `base` current, and keeps the previous one unless an old base can stand in for it.
-    pub fn replace_base(&mut self, input: InputId, base: Base, now: Instant, config: &StoreConfig) {
+    pub fn replace_base(&mut self, input: InputId, mut base: Base, now: Instant, config: &StoreConfig) {
         if let Some(EmptyInput { load_id, layout, version }) = self.empty_inputs.remove(&input) {
             let layout = layout.expect("only an adopted input is merged");
             if base.layers.is_empty() && base.version.last_change_position == version.last_change_position {
@@ -207,6 +213,10 @@ impl Catalog {
             self.inputs.insert(input, entry);
         }
         let entry = self.inputs.get_mut(&input).expect("the work of an input ends with it");
+        // A process knows no record index for the versions before its start.
+        if let Some((proof, previous_proof)) = base.version.proof.as_mut().zip(entry.base.version.proof) {
+            proof.record_index_min = proof.record_index_min.max(previous_proof.record_index_min);
+        }
         let previous = std::mem::replace(&mut entry.base, base);
         let expires_at = now + config.retention;
         match entry.old_bases.last_mut() {

@@ -39,6 +39,10 @@ pub struct StoreConfig {
     pub retry_delay: Duration,
     /// The longest time for which a change waits to be written to the manifest.
     pub manifest_interval: Duration,
+    /// How long the journal keeps a change. It should exceed the time until a base has that change.
+    pub journal_retention: Duration,
+    /// Bounds the files of the journal, and the changes that opening the store returns.
+    pub journal_bytes_max: usize,
     pub metrics: StoreMetrics,
 }
 
@@ -57,6 +61,8 @@ impl Default for StoreConfig {
             adoption_timeout: Duration::from_secs(3600),
             retry_delay: Duration::from_secs(1),
             manifest_interval: Duration::from_secs(1),
+            journal_retention: Duration::from_secs(150),
+            journal_bytes_max: 256 << 20,
             metrics: StoreMetrics::default(),
         }
     }

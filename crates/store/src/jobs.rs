@@ -9,6 +9,7 @@ use livejoin_disk::{Disk, Lane};
 use crate::error::Result;
 use crate::file::{JobContext, SharedState};
 use crate::history::{HistoryId, HistoryOutput};
+use crate::journal::JournalFile;
 use crate::layer::{Layer, Layers};
 use crate::load::{Chunk, WrittenChunk};
 use crate::manifest::ManifestCompletion;
@@ -17,6 +18,8 @@ use crate::read::CompletedRead;
 
 pub(crate) enum Completion {
     Manifest(ManifestCompletion),
+    JournalWritten(Option<JournalFile>),
+    JournalExpired,
     Reads(Vec<CompletedRead>),
     /// A read for which an index had to be built.
     Index(CompletedRead),

@@ -7,6 +7,7 @@
 //! | layer | A set of rows with a run for each index, and the ids of the rows in lower layers that it replaces or deletes. |
 //! | base | The rows of an input at one version: a stack of layers. Successive bases share their lower layers. |
 //! | history | A base and every later version of its rows, which resumes read with an `as_of`. |
+//! | journal | The recent changes of all inputs, from which a later process continues the bases. |
 //! | manifest | The file that lists the bases, with the pointers to their runs. |
 //!
 //! A change has no before-image, so its old entries in the secondary indexes are unknown. A layer therefore hides them by
@@ -26,6 +27,7 @@ mod file;
 mod history;
 mod index_builds;
 mod jobs;
+mod journal;
 mod key_cursor;
 mod key_filter;
 mod layer;
@@ -45,5 +47,6 @@ pub use catalog::BaseVersion;
 pub use config::{StoreConfig, open_directory};
 pub use error::StoreError;
 pub use history::{BaseHandle, HistoryId, HistoryPart, HistoryStart};
+pub use journal::{JournalInterval, JournalRecord};
 pub use metrics::StoreMetrics;
 pub use store::{ReplacementBase, Store, StoreEvent};

@@ -1,6 +1,6 @@
 //! The interface for the engine's thread, and the scheduling of all writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
@@ -9,13 +9,14 @@ use bytes::Bytes;
 use livejoin_data::InputId;
 use livejoin_dataflow::{ReadRequest, ReadResponse, StoredLayout};
 use livejoin_disk::Disk;
-use livejoin_progress::Version;
+use livejoin_progress::{Version, VersionProof};
 
 use crate::catalog::{Base, Catalog};
 use crate::file::SharedState;
 use crate::history::{HistoryId, HistoryLoads, HistoryPart, HistoryStart};
 use crate::index_builds::IndexBuilds;
 use crate::jobs::{Completion, Jobs};
+use crate::journal::{Journal, JournalInterval, JournalRecord};
 use crate::layer::Layers;
 use crate::layout::{Layout, LayoutCache};
 use crate::load::Loads;
@@ -29,6 +30,8 @@ pub enum StoreEvent {
     /// Lists the bases that an earlier process has left. [`Store::set_layout`] adopts one.
     Opened {
         bases: Vec<(InputId, BaseVersion)>,
+        /// Changes from its journal that may continue them, oldest first.
+        intervals: Vec<JournalInterval>,
     },
     /// The rows of a load are on disk.
     Loaded {
@@ -74,6 +77,7 @@ pub struct ReplacementBase {
 pub struct Store {
     catalog: Catalog,
     histories: HistoryLoads,
+    journal: Journal,
     layouts: LayoutCache,
     loads: Loads,
     merges: MergeQueue,
@@ -105,6 +109,7 @@ impl Store {
         Self {
             catalog: Catalog::default(),
             histories: HistoryLoads::default(),
+            journal: Journal::default(),
             layouts: LayoutCache::default(),
             loads: Loads::default(),
             merges: MergeQueue::default(),
@@ -129,6 +134,7 @@ impl Store {
     /// Looks for the bases of the log with `identity`, and deletes all others. Until [`StoreEvent::Opened`], the store may
     /// only be polled. A second call removes every input.
     pub fn open(&mut self, identity: [u8; 16]) {
+        self.journal.set_identity(identity);
         let Some(manifest) = &mut self.manifest else {
             let receiver = self.unused_file_receiver.take().expect("only the manifest takes the receiver");
             self.manifest = Some(ManifestWriter::new(identity, receiver, &self.jobs));
@@ -140,7 +146,7 @@ impl Store {
             self.remove(input);
         }
         if self.is_open {
-            self.events.push(StoreEvent::Opened { bases: Vec::new() });
+            self.events.push(StoreEvent::Opened { bases: Vec::new(), intervals: Vec::new() });
         }
     }
 
@@ -296,6 +302,34 @@ impl Store {
         }
     }
 
+    /// Keeps `record` for a later process, unless the journal is behind. `write_journal` must follow.
+    #[inline]
+    pub fn add_journal_record(&mut self, record: JournalRecord, now: Instant) {
+        self.journal.add_record(record, &self.jobs.shared.config, now);
+    }
+
+    /// Writes the records of the journal if they are due. `create_proof` gets their lowest version, and returns the `head` and
+    /// the `proof` of their [`VersionInterval`](livejoin_progress::VersionInterval).
+    pub fn write_journal(
+        &mut self,
+        now: Instant,
+        create_proof: impl FnOnce(Version) -> Option<(Version, VersionProof)>,
+    ) {
+        if !self.journal.is_write_due(now) {
+            return;
+        }
+        let records = self.journal.take_records();
+        let proof = records.iter().map(|record| record.version).min().and_then(create_proof);
+        let Some(proof) = proof.filter(|_| !self.are_writes_paused()) else { return };
+        let inputs = BTreeSet::from_iter(records.iter().map(|record| record.input));
+        let layouts = inputs.into_iter().filter_map(|input| {
+            let layout = self.catalog.find_layout(input).or_else(|| Some(&self.loads.find_load(input)?.layout));
+            Some((input, layout?.clone()))
+        });
+        let layouts = BTreeMap::from_iter(layouts);
+        self.journal.submit_write(records, layouts, proof, &self.jobs);
+    }
+
     /// Discards the bases, the load and the merges of `input`. Handles stay readable.
     pub fn remove(&mut self, input: InputId) {
         self.catalog.remove_input(input);
@@ -309,7 +343,7 @@ impl Store {
         let manifest_deadline = self.manifest.as_ref().and_then(ManifestWriter::get_next_deadline);
         let write_deadline = self.writes_paused_until.or(self.index_builds.get_retry_time());
         let deadlines = [manifest_deadline, self.catalog.get_next_expiration(), write_deadline, self.adoption_deadline];
-        deadlines.into_iter().flatten().chain(self.reads_due_at).min()
+        deadlines.into_iter().flatten().chain(self.reads_due_at).chain(self.journal.get_next_deadline()).min()
     }
 
     pub fn poll(&mut self, now: Instant) -> Vec<StoreEvent> {
@@ -323,6 +357,7 @@ impl Store {
         }
         self.transferred_at.get_or_insert(now);
         self.catalog.expire_old_bases(now);
+        self.journal.expire_files(now, &self.jobs);
         let histories = self.histories.finished_loads.drain(..);
         self.events.extend(histories.map(|(id, result)| StoreEvent::HistoryLoaded { id, result }));
         if self.adoption_deadline.take_if(|deadline| *deadline <= now).is_some() {
@@ -395,6 +430,8 @@ impl Store {
                 }
                 return self.update_memory_metric();
             }
+            Completion::JournalWritten(file) => return self.journal.finish_write(file, &self.jobs.shared.config, now),
+            Completion::JournalExpired => return,
             Completion::Reads(reads) => {
                 self.reads.finish_job(reads.len());
                 reads.into_iter().for_each(|read| self.handle_read(read, now));
@@ -483,7 +520,8 @@ impl Store {
         tracing::warn!(%cause, "the store pauses its writes");
         self.writes_paused_until = Some(now + config.retry_delay);
         if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
-            // These bases only save time, and current ones need their space.
+            // These files only save time, and current bases need their space.
+            self.journal.expire_files(now + config.journal_retention, &self.jobs);
             self.catalog.expire_old_bases(now + config.retention);
             if self.adoption_deadline.take().is_some() {
                 self.catalog.remove_unadopted_inputs();
@@ -491,16 +529,18 @@ impl Store {
         }
     }
 
-    fn add_found_inputs(&mut self, Recovery { inputs, empty_inputs, records }: Recovery, now: Instant) {
+    fn add_found_inputs(&mut self, recovery: Recovery, now: Instant) {
+        let Recovery { inputs, empty_inputs, journal_files, intervals, records } = recovery;
         let config = &self.jobs.shared.config;
         self.is_open = true;
         self.catalog.records = records;
-        self.catalog.add_found_empty_inputs(empty_inputs.iter().copied());
-        let mut bases = empty_inputs;
-        bases.extend(inputs.iter().map(|found| (found.input, found.base.version)));
+        self.journal.add_files(journal_files, config, now);
+        let mut bases = Vec::from_iter(empty_inputs);
+        self.catalog.add_found_empty_inputs(bases.iter().copied());
+        bases.extend(inputs.values().map(|found| (found.input, found.base.version)));
         self.adoption_deadline = (!bases.is_empty()).then(|| now + config.adoption_timeout);
-        inputs.into_iter().for_each(|found| self.catalog.add_found_input(found, now, config));
-        self.events.push(StoreEvent::Opened { bases });
+        inputs.into_values().for_each(|found| self.catalog.add_found_input(found, now, config));
+        self.events.push(StoreEvent::Opened { bases, intervals });
     }
 
     fn add_loaded_input(&mut self, input: InputId, layers: Layers) {

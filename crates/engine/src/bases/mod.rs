@@ -4,8 +4,8 @@
 //! cache of the log: an input whose base fails is loaded again.
 //!
 //! Each base carries a proof of its version. After a restart the reader checks that proof against the log, and then
-//! fetches only the changes since. A few enter the history, so the positions between stay readable. Many go straight
-//! to the store.
+//! fetches only the changes since that the store's journal lacks. All these enter the history, so the positions between stay
+//! readable, unless the log sends so many that they go straight to the store.
 //!
 //! An input is *active* while plans read it, and the dataflow then receives its changes. Any other input is *passive*.
 
@@ -25,7 +25,7 @@ use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::LogReader;
-use livejoin_store::{BaseVersion, ReplacementBase, Store, StoreEvent};
+use livejoin_store::{BaseVersion, JournalInterval, JournalRecord, ReplacementBase, Store, StoreEvent};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -36,7 +36,7 @@ use self::merge_schedule::MergeSchedule;
 use self::passive_changes::{PassiveChanges, Segment, is_bulk_record};
 use self::running_merges::RunningMerges;
 use crate::backlog::{Backlog, VersionRange};
-use crate::record_parts::order_parts;
+use crate::record_parts::{merge_parts, order_parts};
 use crate::replica::STORED_HISTORY_DURATION;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
@@ -56,6 +56,8 @@ const LARGE_RESPONSE_BYTES_MIN: usize = 32 << 10;
 const COMPACTED_UPDATE_COUNT_MAX: usize = 1024;
 /// A merge that is meant to free memory leaves a passive input one part in this many of its changes.
 const KEPT_CHANGES_DIVISOR: usize = 4;
+/// The changes since an adopted base enter the history in records of one part in this many of a slice.
+const SEGMENTS_PER_SLICE: usize = 16;
 /// A passive input collects the records of a bulk write for this time. Its first view would keep all their rows in memory.
 const BULK_MERGE_DELAY: Duration = Duration::from_secs(1);
 /// The history may take this many times the share of the pool that other buffers have, and index entries shorten it by at most
@@ -126,11 +128,13 @@ struct InputState {
     base: BaseState,
     mode: InputMode,
     is_paused: bool,
+    /// The version above which the input has no change before its next record, if it is known.
+    journal_version: Option<Version>,
 }
 
 impl InputState {
     fn new(base: BaseState) -> Self {
-        Self { base, mode: InputMode::Passive(None), is_paused: false }
+        Self { base, mode: InputMode::Passive(None), is_paused: false, journal_version: None }
     }
 
     fn get_passive_bytes(&self) -> usize {
@@ -147,8 +151,8 @@ struct PendingReads {
 
 /// What the engine has to do for the store.
 pub(crate) enum BaseEvent {
-    /// Lists the bases that an earlier process has left.
-    Opened(Vec<(InputId, BaseVersion)>),
+    /// Lists the bases that an earlier process has left, and the changes that may continue them.
+    Opened(Vec<(InputId, BaseVersion)>, Vec<JournalInterval>),
     /// A read of the input has been answered, or has to be requested again.
     RowsRead(InputId),
     Failed(InputId),
@@ -321,6 +325,7 @@ impl Bases {
         dataflow.finish_load(input, base.version, base.last_change_position);
         dataflow.attach_base(input, !has_rows);
         self.states.insert(input, InputState::new(BaseState::Sorting));
+        self.restart_journal(input, base.version);
         self.sorting_count += 1;
     }
 
@@ -372,18 +377,40 @@ impl Bases {
             dataflow.finish_load(input, version, version.position);
             dataflow.attach_base(input, false);
             self.running_merges.start_merge(input, &changes, true);
-            let proof = reader.create_proof(version);
+            let proof = reader.create_proof(input, version);
             self.store.merge(input, changes, BaseVersion { version, last_change_position: version.position, proof });
+            self.restart_journal(input, version);
             return true;
         }
         let has_changes = changes.iter().any(|changes| !changes.is_empty());
         dataflow.finish_load(input, if has_changes { base.version } else { version }, base.last_change_position);
         dataflow.attach_base(input, false);
         self.states.insert(input, InputState::new(BaseState::Ready));
+        self.restart_journal(input, version);
         if has_changes {
-            self.try_keep_record(dataflow, input, VersionRange { previous: base.version, version }, &changes, now);
+            let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
+            let range = VersionRange { previous: base.version, version };
+            let segment_bytes = dataflow.get_limits().get_slice_bytes_max().div_ceil(SEGMENTS_PER_SLICE);
+            let changes = order_parts(input, &changes);
+            self.update_passive_changes(dataflow, input, now, |passive_changes, row_buffer| {
+                passive_changes.append_records(range, &changes, timelines, segment_bytes, now, row_buffer)
+            });
         }
         true
+    }
+
+    /// Declares that the next record of `input` is its first change above `version`, at which it was loaded or rewound.
+    pub fn restart_journal(&mut self, input: InputId, version: Version) {
+        self.states.entry(input).and_modify(|state| state.journal_version = Some(version));
+    }
+
+    /// Must get every record of a loaded input.
+    #[inline]
+    pub fn add_journal_record(&mut self, input: InputId, range: VersionRange, parts: &[Bytes], now: Instant) {
+        let Some(state) = self.states.get_mut(&input) else { return };
+        let previous = state.journal_version.replace(range.version).unwrap_or(range.previous);
+        let changes = merge_parts(parts);
+        self.store.add_journal_record(JournalRecord { input, previous, version: range.version, changes }, now);
     }
 
     /// Keeps a record if `input` is passive, and returns whether it is.
@@ -396,6 +423,24 @@ impl Bases {
         parts: &[Bytes],
         now: Instant,
     ) -> bool {
+        let is_passive = self.update_passive_changes(dataflow, input, now, |changes, row_buffer| {
+            changes.append_record(range, order_parts(input, parts), now, row_buffer)
+        });
+        if is_passive && is_bulk_record(parts) {
+            self.merge_schedule.request_merge(input, now + BULK_MERGE_DELAY);
+        }
+        is_passive
+    }
+
+    /// Calls `append_changes` if `input` is passive, and returns whether it is.
+    #[inline]
+    fn update_passive_changes(
+        &mut self,
+        dataflow: &Dataflow,
+        input: InputId,
+        now: Instant,
+        append_changes: impl FnOnce(&mut PassiveChanges, &mut Vec<u8>),
+    ) -> bool {
         let Some(InputState { mode: InputMode::Passive(changes), .. }) = self.states.get_mut(&input) else {
             return false;
         };
@@ -403,11 +448,8 @@ impl Bases {
             self.merge_schedule.request_merge(input, now + STORED_HISTORY_DURATION + self.config.merge_delay);
             Box::new(PassiveChanges::new(dataflow.get_loaded_layout(input)))
         });
-        if is_bulk_record(parts) {
-            self.merge_schedule.request_merge(input, now + BULK_MERGE_DELAY);
-        }
         self.passive_bytes -= changes.get_bytes();
-        changes.append_record(range, order_parts(input, parts), now, &mut self.row_buffer);
+        append_changes(changes, &mut self.row_buffer);
         self.passive_bytes += changes.get_bytes();
         true
     }
@@ -495,6 +537,7 @@ impl Bases {
         reader: &mut LogReader,
         now: Instant,
     ) -> Option<Instant> {
+        self.store.write_journal(now, |oldest_version| reader.create_interval_proof(oldest_version));
         if self.maintenance_due_at.is_none_or(|time| time <= now) {
             self.maintenance_due_at = Some(now + MAINTENANCE_INTERVAL);
             self.unwritten_bytes_max = self.config.unwritten_bytes_max.min(self.get_change_bytes_max(dataflow));
@@ -536,9 +579,9 @@ impl Bases {
 
     fn handle_event(&mut self, dataflow: &mut Dataflow, event: StoreEvent, now: Instant) -> Option<BaseEvent> {
         match event {
-            StoreEvent::Opened { bases } => {
+            StoreEvent::Opened { bases, intervals } => {
                 self.is_open = true;
-                Some(BaseEvent::Opened(bases))
+                Some(BaseEvent::Opened(bases, intervals))
             }
             StoreEvent::Loaded { input } => {
                 self.states.get_mut(&input).filter(|state| state.base == BaseState::Sorting)?.base = BaseState::Ready;
@@ -673,7 +716,7 @@ impl Bases {
                 parts.extend(segments.into_iter().flat_map(|segment| segment.changes));
             }
             let is_whole_record = !is_record_partial && !backlog.is_record_queued(input, version);
-            let proof = reader.create_proof(version).filter(|_| is_whole_record);
+            let proof = reader.create_proof(input, version).filter(|_| is_whole_record);
             self.running_merges.start_merge(input, &parts, false);
             self.states.get_mut(&input).expect("found above").base = BaseState::Merging { is_readable };
             self.store.merge(input, parts, BaseVersion { version, last_change_position, proof });

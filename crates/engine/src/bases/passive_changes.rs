@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use livejoin_data::{Change, ChangeReader, append_change};
 use livejoin_dataflow::StoredLayout;
+use livejoin_progress::TimelineHistory;
 
 use crate::backlog::VersionRange;
 use crate::record_parts::OrderedParts;
@@ -89,6 +90,33 @@ impl PassiveChanges {
         }
     }
 
+    /// Takes the changes of all records in `range`, whose ends are unknown. A segment ends with the first commit after
+    /// `segment_bytes` instead, so that the oldest changes can leave the history while the newest stay for resumes.
+    pub fn append_records(
+        &mut self,
+        mut range: VersionRange,
+        parts: &[Bytes],
+        timelines: &TimelineHistory,
+        segment_bytes: usize,
+        now: Instant,
+        row_buffer: &mut Vec<u8>,
+    ) {
+        self.close_segment();
+        let (mut changes, mut last_position) = (Vec::new(), 0);
+        for Change { position, key, row } in parts.iter().flat_map(|part| ChangeReader::new(part)) {
+            if changes.len() >= segment_bytes && position > last_position {
+                let version = timelines.get_commit_version(last_position, range.version.timeline);
+                self.push_segment(VersionRange { version, ..range }, &changes, now);
+                range.previous = version;
+                changes.clear();
+            }
+            last_position = position;
+            let row = row.map(|row| self.layout.select_columns(row, row_buffer));
+            append_change(&mut changes, Change { position, key, row });
+        }
+        self.push_segment(range, &changes, now);
+    }
+
     /// Removes the segments that started `STORED_HISTORY_DURATION` ago or earlier, those up to the last bulk record, and
     /// more until at most `kept_bytes_max` remain.
     pub fn take_old_segments(&mut self, now: Instant, kept_bytes_max: usize) -> Vec<Segment> {
@@ -113,11 +141,15 @@ impl PassiveChanges {
 
     fn close_segment(&mut self) {
         let Some(Segment { range, changes, started_at }) = self.open_segment.take() else { return };
+        self.push_segment(range, &changes, started_at);
+    }
+
+    fn push_segment(&mut self, range: VersionRange, changes: &[u8], started_at: Instant) {
         self.closed_bytes += changes.len();
         // The copy has no spare capacity.
         self.closed_segments.push_back(Segment {
             range,
-            changes: [Bytes::copy_from_slice(&changes)].into(),
+            changes: [Bytes::copy_from_slice(changes)].into(),
             started_at,
         });
     }

@@ -10,12 +10,15 @@ use super::FILE_NAME;
 use super::format::{BaseRecord, InputRecord, ManifestContent, Record, RecordBuffer};
 use crate::catalog::{Base, BaseVersion, FoundInput};
 use crate::file::{JobContext, RunFile, format_file_name, parse_file_name};
+use crate::journal::{JournalFile, JournalInterval, recover_journal};
 use crate::layout::RowFormat;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
-    pub inputs: Vec<FoundInput>,
-    pub empty_inputs: Vec<(InputId, BaseVersion)>,
+    pub inputs: BTreeMap<InputId, FoundInput>,
+    pub empty_inputs: BTreeMap<InputId, BaseVersion>,
+    pub journal_files: Vec<JournalFile>,
+    pub intervals: Vec<JournalInterval>,
     /// A whole manifest for these inputs.
     pub records: RecordBuffer,
 }
@@ -25,8 +28,8 @@ pub(super) fn recover_inputs(identity: [u8; 16], context: JobContext<'_>) -> Rec
     let files = list_run_files(context);
     let content = ManifestContent::decode(&read_manifest(context), identity);
     let mut formats: BTreeSet<Arc<RowFormat>> = BTreeSet::new();
-    let mut recovery = Recovery { empty_inputs: content.empty_inputs.into_iter().collect(), ..Recovery::default() };
-    recovery.empty_inputs.iter().for_each(|&(input, it)| recovery.records.push_record(&Record::PutEmpty(input, it)));
+    let mut recovery = Recovery { empty_inputs: content.empty_inputs, ..Recovery::default() };
+    recovery.empty_inputs.iter().for_each(|(&input, &it)| recovery.records.push_record(&Record::PutEmpty(input, it)));
     for (input, record) in content.inputs {
         let layers: Vec<_> = record.layers.iter().map(|layer| layer.restore_layer(&files).map(Arc::new)).collect();
         let restore_base = |base: &BaseRecord| {
@@ -40,8 +43,9 @@ pub(super) fn recover_inputs(identity: [u8; 16], context: JobContext<'_>) -> Rec
         recovery.records.push_record(&Record::Put(input, restored));
         let format = formats.get(&record.format).cloned().unwrap_or_else(|| Arc::new(record.format));
         formats.insert(format.clone());
-        recovery.inputs.push(FoundInput { input, format, old_bases, base });
+        recovery.inputs.insert(input, FoundInput { input, format, old_bases, base });
     }
+    recover_journal(&mut recovery, identity, context);
     recovery
 }
 

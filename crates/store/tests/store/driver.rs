@@ -140,7 +140,7 @@ impl Driver {
         self.store = Store::new(Box::new(self.disk.clone()), self.config.clone());
         self.store.open(identity);
         match self.run_jobs().pop() {
-            Some(StoreEvent::Opened { bases }) => bases,
+            Some(StoreEvent::Opened { bases, .. }) => bases,
             _ => panic!("the store did not open"),
         }
     }

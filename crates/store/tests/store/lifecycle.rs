@@ -50,7 +50,7 @@ fn delete_the_files_of_another_log() {
 fn remove_all_inputs_when_the_log_changes() {
     let mut driver = start_loaded_store();
     driver.store.open([8; 16]);
-    assert!(matches!(&driver.run_for(2 * SECOND)[..], [StoreEvent::Opened { bases }] if bases.is_empty()));
+    assert!(matches!(&driver.run_for(2 * SECOND)[..], [StoreEvent::Opened { bases, .. }] if bases.is_empty()));
     assert_eq!(driver.list_run_files(), [""; 0]);
     driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..3, "b"));
     driver.run_for(2 * SECOND);

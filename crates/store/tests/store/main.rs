@@ -1,5 +1,6 @@
 mod costs;
 mod driver;
 mod history;
+mod journal;
 mod lifecycle;
 mod model;
