@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
-use crate::recent_events::{EventChain, RecentEvent, RecentEvents};
+use crate::recent_events::{DeltaMerge, EventChain, RecentEvent, RecentEvents};
 
 /// The shortest time between two logged failures of one query.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -304,6 +304,11 @@ impl Views {
 
     pub fn list_events_after(&self, id: ViewId, version: Version) -> Option<Vec<(Version, &RecentEvent)>> {
         self.recent_events.list_events_after(self.views[id.0 as usize].as_ref()?.event_chain, version)
+    }
+
+    /// See [`RecentEvents::merge_deltas_after`].
+    pub fn merge_deltas_after(&mut self, id: ViewId, version: Version, bytes_max: usize) -> DeltaMerge {
+        self.recent_events.merge_deltas_after(get_view(&mut self.views, id).event_chain, version, bytes_max)
     }
 
     fn record_event(&mut self, id: ViewId, version: Version, event: RecentEvent) {

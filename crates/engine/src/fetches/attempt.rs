@@ -13,6 +13,7 @@ use super::state::{Blocker, FetchId};
 use super::table::FetchTable;
 use super::{FetchContext, refuse_fetch};
 use crate::past_results::PastRequest;
+use crate::recent_events::DeltaMerge;
 use crate::views::{SubscriberState, end_subscription};
 
 /// The resource for which a fetch has just had its turn.
@@ -204,9 +205,17 @@ impl<'a, 'context> Attempt<'a, 'context> {
             let delta = self.context.replica.dataflow.get_empty_delta(current.view);
             return self.send_delta(current, FetchKind::Resumed, &delta);
         }
-        if let Some(change) = resume.as_ref().and_then(|resume| resume.merge_recent_deltas(self.context.replica)) {
-            self.context.metrics.buffered_resumes.inc();
-            return self.send_change(current, FetchKind::Resumed, change);
+        // A fetch that has had a later turn has already tried this.
+        let mergeable_resume = resume.as_ref().filter(|_| self.turn == Turn::Admission);
+        match mergeable_resume.map(|resume| resume.merge_recent_deltas(self.context.replica)) {
+            Some(DeltaMerge::Complete { change, .. }) => {
+                self.context.metrics.buffered_resumes.inc();
+                return self.send_change(current, FetchKind::Resumed, change);
+            }
+            Some(DeltaMerge::Unfinished) => {
+                return self.table.become_queued(self.id, self.context.environment.get_time());
+            }
+            Some(DeltaMerge::Unavailable) | None => {}
         }
         if self.table.get_fetch(self.id).resume_progress.is_refused() {
             return self.refuse_fetch();

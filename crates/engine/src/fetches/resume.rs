@@ -8,15 +8,14 @@
 
 use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
-use livejoin_protocol::change::merge_changes;
-use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
+use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 
 use super::state::PendingFetch;
 use crate::past_results::{PastResult, PastTables};
-use crate::recent_events::RecentEvent;
+use crate::recent_events::DeltaMerge;
 use crate::replica::EngineReplica;
 
-/// Recent deltas answer a resume if they have at most one part in this many of a slice. Like deltas, they wait for no turn.
+/// Recent deltas answer a resume if their merge has at most one part in this many of a slice. Like deltas, they wait for no turn.
 const MERGED_BYTES_DIVISOR: usize = 16;
 
 /// What a resume keeps between its attempts.
@@ -92,26 +91,20 @@ impl Resume {
             && self.handle == self.get_current_handle(replica)
     }
 
-    /// Returns the view's merged deltas since the resume point, if it has survived and they are small and still buffered.
-    pub fn merge_recent_deltas(&self, replica: &EngineReplica) -> Option<ResultChange> {
+    /// Merges the view's deltas since the resume point, if it has survived, they are still buffered, and their merge is small.
+    pub fn merge_recent_deltas(&self, replica: &mut EngineReplica) -> DeltaMerge {
         if self.resume_version != Version::new(self.version.timeline, self.position) {
-            return None;
+            return DeltaMerge::Unavailable;
         }
-        let events = replica.views.list_events_after(self.view, self.resume_version)?;
-        let deltas = events.into_iter().filter_map(|(_, event)| match event {
-            RecentEvent::Delta { previous_checksum, change, .. } => Some((*previous_checksum, change)),
-            RecentEvent::Skipped { .. } | RecentEvent::Emptied => None,
-        });
-        let (checksums, changes): (Vec<u64>, Vec<&ResultChange>) = deltas.unzip();
-        let newest_change = *changes.last()?;
-        let expanded_bytes: usize = changes.iter().map(|change| change.body.get_expanded_bytes()).sum();
-        if self.handle != (Handle { checksum: checksums[0], ..newest_change.handle })
-            || expanded_bytes > replica.dataflow.get_limits().get_slice_bytes_max() / MERGED_BYTES_DIVISOR
-        {
-            return None;
+        let bytes_max = replica.dataflow.get_limits().get_slice_bytes_max() / MERGED_BYTES_DIVISOR;
+        match replica.views.merge_deltas_after(self.view, self.resume_version, bytes_max) {
+            DeltaMerge::Complete { previous_checksum: checksum, change }
+                if self.handle != (Handle { checksum, ..change.handle }) =>
+            {
+                DeltaMerge::Unavailable
+            }
+            merge => merge,
         }
-        let body = merge_changes(changes.into_iter()).expect("the engine has encoded the changes");
-        Some(ResultChange { body, ..*newest_change })
     }
 
     /// A reset has no difference.

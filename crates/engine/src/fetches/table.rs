@@ -129,7 +129,7 @@ impl FetchTable {
         &entry.fetch
     }
 
-    fn become_queued(&mut self, id: FetchId, now: Instant) {
+    pub fn become_queued(&mut self, id: FetchId, now: Instant) {
         self.set_state(id, FetchState::Queued);
         self.queue.push_fetch(&self.entries[&id].fetch, now);
     }

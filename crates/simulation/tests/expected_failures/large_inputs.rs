@@ -138,7 +138,6 @@ fn deliver_to_a_routed_join_while_a_query_is_added() {
 }
 
 #[test]
-#[should_panic(expected = "TIME1: each resume token of an open view gets its own evaluation")]
 fn share_the_work_of_many_resumes_of_an_open_view() {
     const TOKEN_COUNT: i64 = 60;
     let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });

@@ -3,10 +3,15 @@
 //! All views share one buffer, which is bounded in bytes. Each entry links to the previous entry of its view, so a view
 //! stores only an [`EventChain`] of 8 bytes, and an idle view costs no time. Eviction does not visit the view.
 
+mod merged_runs;
+
 use std::collections::VecDeque;
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::ResultChange;
+
+pub(crate) use self::merged_runs::DeltaMerge;
+use self::merged_runs::MergedRun;
 
 /// A delta that exceeds one part in this many of the buffer is not kept, so that one view cannot evict all others at once.
 const ENTRY_BYTES_DIVISOR: usize = 64;
@@ -28,12 +33,15 @@ struct Entry {
     version: Version,
     /// `None` starts a chain: the view's events at or below `version` are unknown.
     event: Option<RecentEvent>,
+    /// The run that ends with this delta.
+    merged_run: Option<Box<MergedRun>>,
 }
 
 impl Entry {
     fn get_size_bytes(&self) -> usize {
+        let run_bytes = self.merged_run.as_ref().map_or(0, |run| run.get_size_bytes());
         match &self.event {
-            Some(RecentEvent::Delta { change, .. }) => size_of::<Self>() + change.body.get_size_bytes(),
+            Some(RecentEvent::Delta { change, .. }) => size_of::<Self>() + change.body.get_size_bytes() + run_bytes,
             _ => size_of::<Self>(),
         }
     }
@@ -56,13 +64,13 @@ impl RecentEvents {
 
     /// Starts the chain of a view whose first result is at `version`.
     pub fn start_chain(&mut self, version: Version) -> EventChain {
-        self.push_entry(Entry { previous: EventChain::default(), version, event: None })
+        self.push_entry(Entry { previous: EventChain::default(), version, event: None, merged_run: None })
     }
 
     /// The versions of one chain must not decrease.
     #[inline]
     pub fn add_event(&mut self, chain: &mut EventChain, version: Version, event: RecentEvent) {
-        let entry = Entry { previous: *chain, version, event: Some(event) };
+        let entry = Entry { previous: *chain, version, event: Some(event), merged_run: None };
         let is_kept = entry.get_size_bytes() <= self.bytes_max / ENTRY_BYTES_DIVISOR;
         *chain = if is_kept { self.push_entry(entry) } else { self.start_chain(version) };
     }
@@ -83,8 +91,12 @@ impl RecentEvents {
 
     /// Yields the entries of `chain` that are not evicted, newest first.
     fn iter_entries(&self, chain: EventChain) -> impl Iterator<Item = &Entry> {
-        let find_entry = |chain: EventChain| self.entries.get(chain.0.checked_sub(self.evicted_count + 1)? as usize);
-        std::iter::successors(find_entry(chain), move |entry| find_entry(entry.previous))
+        std::iter::successors(self.find_entry(chain), |entry| self.find_entry(entry.previous))
+    }
+
+    /// Returns the newest entry of `chain`, unless it is evicted.
+    fn find_entry(&self, chain: EventChain) -> Option<&Entry> {
+        self.entries.get(chain.0.checked_sub(self.evicted_count + 1)? as usize)
     }
 
     /// Returns every event of `chain` above `version`, oldest first, or `None` if one may be missing.
