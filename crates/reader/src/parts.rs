@@ -12,7 +12,7 @@ use livejoin_cluster::Environment;
 use livejoin_data::{ChangeReader, StreamId};
 use livejoin_progress::Frontiers;
 use livejoin_protocol::reader::ReaderRequest;
-use livejoin_protocol::record::{LogTopology, Part, PartId};
+use livejoin_protocol::record::{LogTopology, Part, PartId, REPLICA_COUNT};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -44,7 +44,8 @@ const BACKLOG_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
 const RETRY_COUNT_MAX: usize = 1024;
-/// The retry interval is at least this long per missing part. A retry takes about 1 µs, so they take a fixed share of the thread.
+/// Retries are this far apart on average. A retry takes about 1 µs, so they take a fixed share of the thread. One that sends the only
+/// requests for its part counts only if the replicas lack that, so parts that become available are fetched at once.
 const RETRY_DELAY_PER_PART: Duration = Duration::from_micros(20);
 /// Parts that arrive before their record beyond this limit, or beyond `pending_bytes_max`, are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
@@ -69,6 +70,8 @@ pub(crate) struct Parts {
     awaiting_push: Vec<(PartId, Instant)>,
     /// Fetched parts with the time at which to ask again, in that order.
     awaiting_fetch: VecDeque<(PartId, Instant)>,
+    /// The time up to which retries have used their share of `RETRY_DELAY_PER_PART`.
+    retries_charged_until: Option<Instant>,
     /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
     /// Copies from the other replicas would saturate a busy network link of the reader, and so cause the next backlog.
     backlog: FxHashMap<PartId, BacklogFetch>,
@@ -112,6 +115,22 @@ impl Parts {
 
     pub fn await_part(&mut self, id: PartId, now: Instant) {
         self.awaiting_push.push((id, now));
+    }
+
+    /// Unused time counts for at most `FETCH_RETRY_INTERVAL`.
+    fn get_charged_time(&self, now: Instant) -> Instant {
+        let earliest_time = now.checked_sub(FETCH_RETRY_INTERVAL).unwrap_or(now);
+        self.retries_charged_until.map_or(earliest_time, |time| time.max(earliest_time))
+    }
+
+    fn charge_retries(&mut self, retry_count: usize, now: Instant) {
+        self.retries_charged_until = Some(self.get_charged_time(now) + RETRY_DELAY_PER_PART * retry_count as u32);
+    }
+
+    fn count_allowed_retries(&self, now: Instant) -> usize {
+        let unused_time = now.checked_duration_since(self.get_charged_time(now));
+        unused_time
+            .map_or(0, |time| RETRY_COUNT_MAX.min(1 + (time.as_nanos() / RETRY_DELAY_PER_PART.as_nanos()) as usize))
     }
 
     fn was_named(&self, id: PartId) -> bool {
@@ -219,6 +238,7 @@ impl LogReader {
         for id in unavailable.iter().chain(expired) {
             self.parts.fetches.remove(&(server_index, *id));
         }
+        self.parts.charge_retries(unavailable.len() / REPLICA_COUNT, now);
         for id in unavailable.iter().filter(|id| self.parts.backlog.remove(id).is_some()) {
             self.parts.awaiting_fetch.push_front((*id, now));
         }
@@ -266,6 +286,7 @@ impl LogReader {
         let slow_source_count = self.parts.slow_source_count;
         let source_timeout = BACKLOG_SOURCE_TIMEOUT * 2u32.saturating_pow(slow_source_count);
         let mut slow_source = None;
+        let retry_count_max = self.parts.count_allowed_retries(now);
         let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, fetches, fetched_at, .. } = &mut self.parts;
         let (push_timeout, retry_interval) = match self.prefers_throughput {
             true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
@@ -293,9 +314,9 @@ impl LogReader {
         let has_backlog = self.prefers_throughput && fetches.len() > HEDGED_FETCH_COUNT_MAX;
         let retry_delay = if has_backlog { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
         let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
-        due.extend(std::iter::from_fn(take_retry).take(RETRY_COUNT_MAX));
+        due.extend(std::iter::from_fn(take_retry).take(retry_count_max));
 
-        let retry_at = now + retry_interval.max(RETRY_DELAY_PER_PART * awaiting_fetch.len() as u32);
+        let mut paced_retry_count = 0;
         let oldest_record_index = due.iter().map(|(id, _)| id.record_index).min();
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, (id, _)) in due.into_iter().enumerate() {
@@ -304,7 +325,8 @@ impl LogReader {
                 backlog.remove(&id);
                 continue;
             }
-            awaiting_fetch.push_back((id, retry_at));
+            awaiting_fetch.push_back((id, now + retry_interval));
+            paced_retry_count += usize::from(index >= first_attempt_count);
             if self.withheld_streams.contains(&id.stream) {
                 continue;
             }
@@ -366,11 +388,14 @@ impl LogReader {
                 source.filter(|&source| is_in_backlog && self.servers.get_applied_index(source) >= oldest_record_index);
             backlog.extend(is_in_backlog.then_some((id, BacklogFetch { sent_at: now, progress_at: now })));
             let only_replica = backlog_source.or(pushing_source).or(only_replica);
+            let fetch_count = fetches.len();
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
                 if fetches.insert((server_index, id)) {
                     requests.entry(server_index).or_default().push(id);
                 }
             }
+            paced_retry_count -=
+                usize::from(index >= first_attempt_count && !is_unanswered && fetches.len() > fetch_count);
         }
         for (server_index, ids) in requests {
             let request_count = if backlog.contains_key(&ids[0]) { BACKLOG_REQUEST_COUNT_MAX } else { 1 };
@@ -387,7 +412,13 @@ impl LogReader {
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
         // An overdue part that remains is queued on a congested link.
         let push_deadline = push_deadline.map(|deadline| if deadline <= now { now + push_timeout } else { deadline });
-        push_deadline.into_iter().chain(awaiting_fetch.front().map(|(_, deadline)| *deadline + retry_delay)).min()
+        let retry_deadline = awaiting_fetch.front().map(|(_, deadline)| *deadline + retry_delay);
+        self.parts.charge_retries(paced_retry_count, now);
+        let allowed_at = match self.parts.count_allowed_retries(now) {
+            0 => self.parts.get_charged_time(now) + RETRY_DELAY_PER_PART * RETRY_COUNT_MAX as u32,
+            _ => now,
+        };
+        push_deadline.into_iter().chain(retry_deadline.map(|deadline| deadline.max(allowed_at))).min()
     }
 
     /// Forgets named parts that no link can still push: a server pushes a part no later than it reports its record.

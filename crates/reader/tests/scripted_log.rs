@@ -973,7 +973,6 @@ fn measure_fetches_after_withholding(commits_per_second: usize) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "TIME2: the retries of missing parts are paced by their number")]
 fn fetch_the_parts_of_a_long_lag_within_10_s() {
     let [small_lag_duration, duration] = [100, 8000].map(measure_fetches_after_withholding);
     assert!(small_lag_duration <= Duration::from_secs(2), "{small_lag_duration:?}");
