@@ -91,6 +91,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Running two releases together](protocol-versions.md)
 - [Membership and placement](membership.md)
 - [Restarting an engine from its disk](engine-restart.md)
+- [A restart of all engines](restart-of-all-engines.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
 - [Admitting work by memory that is known only while it runs](memory-admission.md)

@@ -517,8 +517,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | PG3 | fixed | [one locked table stopped all queries](PG3-lock-blocks-catalog-read.md) |
 | PG4, PG7 | fixed | [a migration delayed the queries of other tables](PG4-migration-stalls-all-tables.md) |
 | PG6 | fixed | [a query that failed for 5 s lost its tables](PG6-failed-query-discards-tables.md) |
-| TIME1 | **open** | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
-| TIME2 | **open** | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
+| TIME1 | fixed | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
+| TIME2 | fixed | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
 | TIME3 | **open** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
 | TIME4 | **open** | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
 | TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |

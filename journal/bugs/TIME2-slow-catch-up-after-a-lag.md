@@ -4,9 +4,10 @@
 
 **Symptom.** No engine received one table for 130 s, at 8,000 commits/s. The last view was current 27 s after the end of the fault.
 
-**Cause.** `fetch_missing_parts` asks again for a missing part after `RETRY_DELAY_PER_PART` times the number of missing parts: 21 s for a million. Nothing advances those
-retries when parts arrive again.
+**Cause.** `fetch_missing_parts` asked again for a missing part after `RETRY_DELAY_PER_PART` times the number of missing parts: 21 s for a million. Nothing advanced those
+retries when parts arrived again.
 
-**State.** Open. No fix has been attempted.
+**Fix.** Every retry is due after 200 ms. They are paced at the same 20 µs each, except for one that sends the only requests for a part which a replica has. So waiting costs the
+same share of the thread, and parts that become available are requested at once.
 
-**Test.** The expected failure `fetch_the_parts_of_a_long_lag_within_10_s` in `crates/reader`. The last request follows after 20.8 s, and after 0.24 s at 100 commits/s.
+**Test.** `fetch_the_parts_of_a_long_lag_within_10_s` in `crates/reader`.
