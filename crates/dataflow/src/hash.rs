@@ -10,6 +10,13 @@ use siphasher::sip128::{Hasher128, SipHasher13};
 /// Stands for the hashed bytes. Each of its halves is uniformly distributed.
 pub(crate) type KeyHash = u128;
 
+/// An encoded key with its hash.
+#[derive(Clone, Copy)]
+pub(crate) struct HashedKey<'a> {
+    pub bytes: &'a [u8],
+    pub hash: KeyHash,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct KeyedHasher {
     one_way: SipHasher13,
@@ -29,6 +36,11 @@ impl KeyedHasher {
             Some(number) => combine_hashes(number ^ self.seed, self.seed),
             None => self.one_way.hash(bytes).as_u128(),
         }
+    }
+
+    #[inline]
+    pub fn hash_key<'a>(&self, bytes: &'a [u8]) -> HashedKey<'a> {
+        HashedKey { bytes, hash: self.hash_bytes(bytes) }
     }
 
     /// The one-way hash for values that clients see: row keys and checksums.

@@ -84,7 +84,7 @@ impl StoredRow {
     /// `allocate` returns an aligned block of the given size.
     #[inline]
     fn write_row(values: &[u8], key: &[u8], allocate: impl FnOnce(usize) -> NonNull<u8>) -> Self {
-        let (mut boundaries, mut indexed_count, mut end) = ([0; INDEXED_COUNT_MAX + 1], 0, 0);
+        let (mut boundaries, mut indexed_count, mut end) = ([0u8; INDEXED_COUNT_MAX + 1], 0, 0);
         for value in Row::new(values).iter_encoded() {
             end += value.as_bytes().len();
             if end > BOUNDARY_MAX || indexed_count == INDEXED_COUNT_MAX {
@@ -117,9 +117,10 @@ impl StoredRow {
             unsafe { block.add(offset).copy_from_nonoverlapping(NonNull::from(bytes).cast(), bytes.len()) };
             offset += bytes.len();
         };
+        boundaries.iter_mut().for_each(|boundary| *boundary = boundary.wrapping_add(values_start as u8));
         append_bytes(&ONE_REFERENCE.to_ne_bytes());
         append_bytes(&[format, indexed_count as u8]);
-        append_bytes(&boundaries.map(|boundary| boundary.wrapping_add(values_start as u8))[..=indexed_count]);
+        append_bytes(&boundaries[..=indexed_count]);
         for bytes in &[values, key][..length_count] {
             append_bytes(&u32::try_from(bytes.len()).expect("a row is below 4 GiB").to_ne_bytes());
         }
@@ -127,7 +128,9 @@ impl StoredRow {
             append_bytes(key);
         }
         append_bytes(values);
-        append_bytes(&offset_table);
+        if is_wide {
+            append_bytes(&offset_table);
+        }
         Self(block)
     }
 

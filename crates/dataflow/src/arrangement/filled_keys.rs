@@ -35,9 +35,8 @@ struct RangeSet(BTreeMap<SortPosition, Option<SortPosition>>);
 
 impl RangeSet {
     /// Returns the last range that starts at or before `position`.
-    fn find_preceding(&self, position: &SortPosition) -> Option<PositionRange> {
-        let (start, end) =
-            self.0.range::<SortPosition, _>((Bound::Unbounded, Bound::Included(position))).next_back()?;
+    fn find_preceding(&self, position: &[u8]) -> Option<PositionRange> {
+        let (start, end) = self.0.range::<[u8], _>((Bound::Unbounded, Bound::Included(position))).next_back()?;
         Some(PositionRange { start: start.clone(), end: end.clone() })
     }
 
@@ -62,47 +61,88 @@ impl RangeSet {
     }
 }
 
-/// Whether a key was read since eviction last considered it.
+/// How much of a key memory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Coverage {
+    Empty,
+    Partial,
+    Whole,
+}
+
+/// The flags of a key, of which at least `FILLED` or `COUNTED` is set.
 #[derive(Clone, Copy, PartialEq)]
-enum Recency {
-    Vacant,
-    Unread,
-    Read,
+struct KeyFlags(u8);
+
+/// Some or all of the key is filled.
+const FILLED: u8 = 1;
+/// Only its ranges in `partial_keys` are.
+const PARTIAL: u8 = 2;
+/// Memory holds every row of the whole key at least as a narrow one.
+const COUNTED: u8 = 4;
+/// The filled part was read since eviction last considered it.
+const FILLED_READ: u8 = 8;
+/// The same for the narrow rows.
+const COUNTED_READ: u8 = 16;
+
+impl TableValue for KeyFlags {
+    const VACANT: Self = Self(0);
 }
 
-impl TableValue for Recency {
-    const VACANT: Self = Self::Vacant;
+impl KeyFlags {
+    #[inline]
+    fn has_any(self, flags: u8) -> bool {
+        self.0 & flags != 0
+    }
+
+    #[inline]
+    fn get_coverage(self) -> Coverage {
+        match (self.has_any(FILLED), self.has_any(PARTIAL)) {
+            (false, _) => Coverage::Empty,
+            (true, true) => Coverage::Partial,
+            (true, false) => Coverage::Whole,
+        }
+    }
 }
 
-/// Keys are identified by their keyed hashes, as rows are.
+/// Keys are identified by their keyed hashes, as rows are. One lookup gives the whole state of a key.
 #[derive(Default)]
 pub(super) struct FilledKeys {
-    /// Every key that is filled wholly or partly.
-    keys: KeyTable<Recency>,
+    keys: KeyTable<KeyFlags>,
     partial_keys: FxHashMap<KeyHash, RangeSet>,
 }
 
 impl FilledKeys {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     #[inline]
     pub fn is_partial(&self, hash: KeyHash) -> bool {
         self.partial_keys.contains_key(&hash)
     }
 
     #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.keys.is_empty()
+    pub fn is_whole(&self, hash: KeyHash) -> bool {
+        self.get_coverage(hash).0 == Coverage::Whole
     }
 
-    pub fn is_whole(&self, hash: KeyHash) -> bool {
-        self.keys.find_value(hash).is_some() && !self.is_partial(hash)
+    /// Also returns whether the key is counted.
+    #[inline]
+    pub fn get_coverage(&self, hash: KeyHash) -> (Coverage, bool) {
+        let flags = self.keys.find_value(hash).copied().unwrap_or(KeyFlags::VACANT);
+        (flags.get_coverage(), flags.has_any(COUNTED))
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
         self.keys.get_allocated_bytes()
     }
 
-    pub fn list_keys(&self) -> impl Iterator<Item = KeyHash> {
-        self.keys.iter_hashes()
+    /// Yields each filled key with false, and each counted one with true.
+    pub fn list_keys(&self) -> impl Iterator<Item = (KeyHash, bool)> {
+        self.keys.iter_entries().flat_map(|(hash, flags)| {
+            [FILLED, COUNTED].into_iter().filter(move |&flag| flags.has_any(flag)).map(move |it| (hash, it == COUNTED))
+        })
     }
 
     #[inline]
@@ -110,47 +150,73 @@ impl FilledKeys {
         self.keys.prefetch_key(hash);
     }
 
-    /// Notes a read of the key. Returns false if no part of it is filled.
-    #[inline]
-    pub fn record_read(&mut self, hash: KeyHash) -> bool {
-        self.keys.find_value_mut(hash).map(|recency| *recency = Recency::Read).is_some()
+    pub fn reserve_keys(&mut self, key_count: usize) {
+        self.keys.reserve(key_count);
     }
 
-    /// Returns whether the key was read since the last call.
-    pub fn take_recent_read(&mut self, hash: KeyHash) -> bool {
-        self.keys.find_value_mut(hash).is_some_and(|it| std::mem::replace(it, Recency::Unread) == Recency::Read)
+    /// Notes a read of the key, or of its narrow rows if it `is_counted`, and returns how much of that memory holds.
+    #[inline]
+    pub fn record_read(&mut self, hash: KeyHash, is_counted: bool) -> Coverage {
+        let Some(flags) = self.keys.find_value_mut(hash) else { return Coverage::Empty };
+        if is_counted && (flags.has_any(COUNTED) || flags.get_coverage() == Coverage::Whole) {
+            flags.0 |= COUNTED | COUNTED_READ;
+            return Coverage::Whole;
+        }
+        // A count of a key that takes several responses keeps the ranges that it has so far.
+        if flags.has_any(FILLED) {
+            flags.0 |= FILLED_READ;
+        }
+        flags.get_coverage()
     }
 
-    /// Returns the filled range that contains a position. Computes that only for a partial key.
+    /// Returns whether the key, or its narrow rows if it `is_counted`, were read since the last call.
+    pub fn take_recent_read(&mut self, hash: KeyHash, is_counted: bool) -> bool {
+        let read_flag = if is_counted { COUNTED_READ } else { FILLED_READ };
+        let Some(flags) = self.keys.find_value_mut(hash).filter(|flags| flags.has_any(read_flag)) else { return false };
+        flags.0 &= !read_flag;
+        true
+    }
+
+    /// Returns the filled range of a partial key that contains `position`.
+    pub fn find_range(&self, hash: KeyHash, position: &[u8]) -> Option<PositionRange> {
+        let range = self.partial_keys.get(&hash)?.find_preceding(position)?;
+        range.end.as_ref().is_none_or(|end| position < &end[..]).then_some(range)
+    }
+
+    /// If it `is_counted`, only the narrow rows of the key are in memory.
     #[inline]
-    pub fn find_range(&self, hash: KeyHash, get_position: impl FnOnce() -> SortPosition) -> Option<PositionRange> {
-        let Some(ranges) = self.partial_keys.get(&hash) else {
-            return self.keys.find_value(hash).is_some().then_some(PositionRange::WHOLE_KEY);
-        };
-        let position = get_position();
-        ranges.find_preceding(&position).filter(|range| range.end.as_ref().is_none_or(|end| position < *end))
+    pub fn insert_whole_key(&mut self, hash: KeyHash, is_counted: bool) {
+        let added_flags = if is_counted { COUNTED | COUNTED_READ } else { FILLED | FILLED_READ };
+        let flags = self.keys.ensure_value(hash, KeyFlags(added_flags));
+        flags.0 |= added_flags;
+        if !is_counted && flags.has_any(PARTIAL) {
+            flags.0 &= !PARTIAL;
+            self.partial_keys.remove(&hash);
+        }
     }
 
     pub fn insert_range(&mut self, hash: KeyHash, range: PositionRange) {
-        let was_filled = self.record_read(hash);
-        self.keys.ensure_value(hash, Recency::Read);
-        let ranges = self.partial_keys.remove(&hash);
-        if range == PositionRange::WHOLE_KEY || (was_filled && ranges.is_none()) {
-            return;
+        if range == PositionRange::WHOLE_KEY || self.is_whole(hash) {
+            return self.insert_whole_key(hash, false);
         }
-        let mut ranges = ranges.unwrap_or_default();
+        self.keys.ensure_value(hash, KeyFlags(FILLED)).0 |= FILLED | PARTIAL | FILLED_READ;
+        let ranges = self.partial_keys.entry(hash).or_default();
         ranges.insert(range);
-        if ranges.iter().next() != Some(PositionRange::WHOLE_KEY) {
-            self.partial_keys.insert(hash, ranges);
+        if ranges.iter().next() == Some(PositionRange::WHOLE_KEY) {
+            self.insert_whole_key(hash, false);
         }
     }
 
-    /// Keeps only the parts of a key that lie in one of `ranges`.
+    /// Keeps only the filled parts of a key that lie in one of `ranges`.
     pub fn retain_ranges(&mut self, hash: KeyHash, ranges: Vec<PositionRange>) {
-        if !self.keys.remove_key(hash) {
+        if !self.clear_flags(hash, FILLED | PARTIAL | FILLED_READ) {
             return;
         }
-        let filled = self.partial_keys.remove(&hash).map_or(vec![PositionRange::WHOLE_KEY], |it| it.iter().collect());
+        let partial_ranges = self.partial_keys.remove(&hash);
+        if ranges.is_empty() {
+            return;
+        }
+        let filled = partial_ranges.map_or(vec![PositionRange::WHOLE_KEY], |it| it.iter().collect());
         for range in ranges {
             let first = filled.partition_point(|filled| filled.end.as_ref().is_some_and(|end| *end <= range.start));
             let parts = filled[first..].iter().map(|filled| filled.intersect(&range));
@@ -158,7 +224,21 @@ impl FilledKeys {
         }
     }
 
+    pub fn remove_counted_key(&mut self, hash: KeyHash) {
+        self.clear_flags(hash, COUNTED | COUNTED_READ);
+    }
+
     pub fn shrink_if_sparse(&mut self) {
         self.keys.shrink_if_sparse();
+    }
+
+    /// Returns whether the key had any of `cleared_flags`.
+    fn clear_flags(&mut self, hash: KeyHash, cleared_flags: u8) -> bool {
+        let Some(flags) = self.keys.find_value_mut(hash).filter(|it| it.has_any(cleared_flags)) else { return false };
+        match flags.0 & !cleared_flags {
+            0 => _ = self.keys.remove_key(hash),
+            remaining_flags => flags.0 = remaining_flags,
+        }
+        true
     }
 }

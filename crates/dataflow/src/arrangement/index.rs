@@ -2,6 +2,8 @@
 //!
 //! The rows of a key are in an unordered list, which costs O(1) per change. A *large* key is also in a B-tree, so that a
 //! read can start anywhere in it and be suspended. A small one is sorted by the reads that need its order.
+//!
+//! An index of a stored input need not have the rows that were read through other indexes (invariant 5 of [`super::residency`]).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use super::history::{Cursor, History};
 use super::update_index::{IndexedHistory, UpdateIndex};
 use super::{IndexDefinition, IndexKey, SortPosition};
 use crate::collections::{MultiIndex, Slot};
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyHash, KeyedHasher};
 use crate::stored_row::StoredRow;
 
 /// A read scans up to this many later updates. Beyond it, the updates are indexed by key.
@@ -36,8 +38,6 @@ pub(super) struct Index {
     pub updates: Option<Box<UpdateIndex>>,
     /// Empty unless the input is stored.
     pub filled_keys: FilledKeys,
-    /// The whole keys for which memory holds every row at least as a narrow one.
-    pub counted_keys: FilledKeys,
 }
 
 /// A change of the row in one slot, which the arrangement's rows already reflect.
@@ -59,7 +59,6 @@ impl Index {
             first_unindexed_slot,
             updates: None,
             filled_keys: FilledKeys::default(),
-            counted_keys: FilledKeys::default(),
         }
     }
 
@@ -70,9 +69,14 @@ impl Index {
         self.first_unindexed_slot = None;
     }
 
-    #[inline]
-    pub fn get_keys_mut(&mut self, is_counted: bool) -> &mut FilledKeys {
-        if is_counted { &mut self.counted_keys } else { &mut self.filled_keys }
+    /// Makes room for the keys with `hashes` and for the slots below `slot_end`, and starts loading the entries of those keys.
+    pub fn reserve_keys(&mut self, hashes: impl ExactSizeIterator<Item = KeyHash>, slot_end: usize) {
+        self.filled_keys.reserve_keys(hashes.len());
+        self.slots.iter_mut().for_each(|slots| slots.reserve(hashes.len(), slot_end));
+        for hash in hashes {
+            self.filled_keys.prefetch_key(hash);
+            self.slots.iter().for_each(|slots| slots.prefetch_list(hash as u32));
+        }
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
@@ -80,7 +84,6 @@ impl Index {
         self.slots.as_ref().map_or(0, MultiIndex::get_allocated_bytes)
             + sorted_row_count * SORTED_ROW_BYTES
             + self.filled_keys.get_allocated_bytes()
-            + self.counted_keys.get_allocated_bytes()
     }
 
     #[inline]
@@ -95,13 +98,17 @@ impl Index {
         else {
             return;
         };
-        if old.zip(new).is_some_and(|(old, new)| definition.is_entry_unchanged(old, new)) {
+        // A narrow row may lack the columns of the entry, so a row that replaces it need not have the entry of its base row.
+        if let Some((old, new)) = old.zip(new)
+            && definition.is_entry_unchanged(old, new)
+            && (!old.is_narrow() || slots.contains_slot(slot))
+        {
             return;
         }
-        let [old, new] = [old, new].map(|row| {
-            let row = row.filter(|row| definition.contains_row(row))?;
-            Some((definition.key.hash_row(row, hasher, buffer), row))
-        });
+        let old = old.filter(|_| slots.contains_slot(slot));
+        let new = new.filter(|row| definition.contains_row(row));
+        let mut hash_row = |row| (definition.key.hash_row(row, hasher, buffer), row);
+        let [old, new] = [old.map(&mut hash_row), new.map(&mut hash_row)];
         let [old_hash, new_hash] = [old, new].map(|entry| entry.map(|(hash, _)| hash));
         if old_hash != new_hash {
             old_hash.into_iter().for_each(|hash| slots.remove(hash, slot));
@@ -113,9 +120,43 @@ impl Index {
         if let Some((hash, row)) = new {
             match self.large_keys.get_mut(&hash) {
                 Some(sorted) => _ = sorted.insert(self.definition.compute_position(row, hasher, buffer), slot),
-                None if old_hash != new_hash => self.sort_key_if_large(hash, row, rows, hasher, buffer),
+                None if old_hash != new_hash && is_sampled(row, &self.definition, hasher) => {
+                    self.sort_key_if_large(hash, rows, hasher, buffer);
+                }
                 None => {}
             }
+        }
+    }
+
+    /// Adds the row in `slot`, unless the index has it or omits it.
+    pub fn link_row(&mut self, slot: Slot, rows: &[Option<StoredRow>], hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
+        if self.slots.as_ref().is_some_and(|slots| !slots.contains_slot(slot)) {
+            self.replace_row(SlotChange { slot, old: None, rows }, hasher, buffer);
+        }
+    }
+
+    /// As `link_row`, for rows that the index does not omit, and whose key has `hash`.
+    #[inline]
+    pub fn link_key_rows(
+        &mut self,
+        hash: u32,
+        new_slots: &mut Vec<Slot>,
+        rows: &[Option<StoredRow>],
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) {
+        let Some(slots) = &mut self.slots else { return };
+        let indexed_end = self.first_unindexed_slot.unwrap_or(Slot::MAX);
+        new_slots.retain(|&slot| slot < indexed_end && !slots.contains_slot(slot));
+        if new_slots.is_empty() {
+            return;
+        }
+        let had_rows = slots.insert_all(hash, new_slots);
+        if let Some(sorted) = self.large_keys.get_mut(&hash) {
+            let compute_position = |slot| self.definition.compute_position(get_row(rows, slot), hasher, buffer);
+            sorted.extend(new_slots.iter().copied().map(compute_position).zip(new_slots.iter().copied()));
+        } else if had_rows || new_slots.len() > self.definition.small_key_rows_max {
+            self.sort_key_if_large(hash, rows, hasher, buffer);
         }
     }
 
@@ -124,7 +165,7 @@ impl Index {
         let mut buffer = Vec::new();
         while let Some(slot) = self.first_unindexed_slot.filter(|_| *fuel > 0) {
             self.first_unindexed_slot = Some(slot + 1).filter(|&next| (next as usize) < rows.len());
-            self.replace_row(SlotChange { slot, old: None, rows }, hasher, &mut buffer);
+            self.link_row(slot, rows, hasher, &mut buffer);
             *fuel -= 1;
         }
         self.first_unindexed_slot.is_none()
@@ -177,26 +218,23 @@ impl Index {
         }
     }
 
-    /// Must follow each insert of a `row` into a small key.
-    #[inline]
-    fn sort_key_if_large(
-        &mut self,
-        hash: u32,
-        row: &StoredRow,
-        rows: &[Option<StoredRow>],
-        hasher: &KeyedHasher,
-        buffer: &mut Vec<u8>,
-    ) {
+    /// Walks the list of a small key.
+    fn sort_key_if_large(&mut self, hash: u32, rows: &[Option<StoredRow>], hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
         let rows_max = self.definition.small_key_rows_max;
-        let is_sampled = (hasher.hash_bytes(row.get_key()) >> 32) as usize % rows_max < COUNTS_PER_LIMIT;
-        let Some(slots) = self.slots.as_ref().filter(|slots| is_sampled && slots.iter(hash).nth(rows_max).is_some())
-        else {
-            return;
-        };
-        let entries = slots.iter(hash).map(|slot| {
-            let row = rows[slot as usize].as_ref().expect("an indexed slot holds a row");
-            (self.definition.compute_position(row, hasher, buffer), slot)
-        });
+        let Some(slots) = self.slots.as_ref().filter(|slots| slots.iter(hash).nth(rows_max).is_some()) else { return };
+        let entries =
+            slots.iter(hash).map(|slot| (self.definition.compute_position(get_row(rows, slot), hasher, buffer), slot));
         self.large_keys.insert(hash, entries.collect());
     }
+}
+
+/// Returns whether the insert of `row` into a small key counts its list.
+#[inline]
+fn is_sampled(row: &StoredRow, definition: &IndexDefinition, hasher: &KeyedHasher) -> bool {
+    (hasher.hash_bytes(row.get_key()) >> 32) as usize % definition.small_key_rows_max < COUNTS_PER_LIMIT
+}
+
+#[inline]
+fn get_row(rows: &[Option<StoredRow>], slot: Slot) -> &StoredRow {
+    rows[slot as usize].as_ref().expect("an indexed slot holds a row")
 }

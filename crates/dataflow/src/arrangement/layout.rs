@@ -84,7 +84,7 @@ pub(super) fn select_columns<'a>(
     let (mut run_start, mut offset) = (0, 0);
     for (value, is_used) in row.iter_encoded().zip(selection) {
         let end = offset + value.as_bytes().len();
-        if !is_used {
+        if !is_used && value.as_bytes()[0] != EncodedValue::NULL.as_bytes()[0] {
             buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
             buffer.extend_from_slice(EncodedValue::NULL.as_bytes());
             run_start = end;

@@ -22,13 +22,10 @@ pub(crate) struct KeyProbes<'a>(SmallVec<[KeyProbe<'a>; 2 * BATCH_LENGTH]>);
 
 impl<'a> KeyProbes<'a> {
     #[inline]
-    pub fn add_key(&mut self, arrangement: &'a Arrangement, index_number: usize, hash: KeyHash, is_counted: bool) {
+    pub fn add_key(&mut self, arrangement: &'a Arrangement, index_number: usize, hash: KeyHash) {
         let index = arrangement.indexes[index_number].as_ref();
         if let Some(index) = index {
             index.filled_keys.prefetch_key(hash);
-            if is_counted {
-                index.counted_keys.prefetch_key(hash);
-            }
         }
         let index = index.and_then(|index| index.slots.as_ref());
         self.0.push(KeyProbe { arrangement, index, hash: hash as u32, slot: NO_SLOT });

@@ -53,7 +53,7 @@ impl Arrangement {
             return ReadOutcome::OutOfFuel;
         }
         loop {
-            let Some(filled) = self.require_position(demand, start, hasher) else { return ReadOutcome::Blocked };
+            let Ok(filled) = self.require_position(demand, start, hasher) else { return ReadOutcome::Blocked };
             let (read, range) = (RangeRead { demand, cursor, start }, LoadedRange { end: filled.end });
             if let Some(outcome) = self.read_loaded_range(read, range, hasher, fuel, visit) {
                 return outcome;
@@ -78,7 +78,7 @@ impl Arrangement {
             false => ControlFlow::Break(()),
         };
         let read = RangeRead { demand, cursor, start };
-        let hash = hasher.hash_bytes(demand.key) as u32;
+        let hash = demand.key.hash as u32;
         let outcome = match self.get_index(demand.index_number).large_keys.contains_key(&hash) {
             true => self.read_large_key(read, hash, hasher, fuel, visit),
             false => self.read_small_key(read, hash, hasher, fuel, visit),

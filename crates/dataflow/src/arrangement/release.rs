@@ -1,5 +1,6 @@
 //! Releases the keys and rows of a stored input. [`crate::eviction`] decides which keys.
 
+use super::filled_keys::Coverage;
 use super::index::Index;
 use super::{Arrangement, PositionRange};
 use crate::collections::{BATCH_LENGTH, HashIndex, Slot, SlotAllocator};
@@ -11,9 +12,7 @@ impl Arrangement {
     pub fn list_filled_keys(&self) -> Vec<KeyId> {
         let indexes = self.indexes.iter().enumerate().filter_map(|(number, index)| Some((number, index.as_ref()?)));
         let keys = indexes.flat_map(|(index_number, index)| {
-            let filled_keys = index.filled_keys.list_keys().map(|hash| (hash, false));
-            let keys = filled_keys.chain(index.counted_keys.list_keys().map(|hash| (hash, true)));
-            keys.map(move |(hash, is_counted)| KeyId { index_number, hash, is_counted })
+            index.filled_keys.list_keys().map(move |(hash, is_counted)| KeyId { index_number, hash, is_counted })
         });
         keys.collect()
     }
@@ -31,14 +30,16 @@ impl Arrangement {
         if is_being_read && ranges.is_empty() && index.filled_keys.is_partial(hash) {
             return;
         }
-        let is_recent = index.get_keys_mut(is_counted).take_recent_read(hash);
+        let is_recent = index.filled_keys.take_recent_read(hash, is_counted);
         let is_large = index.filled_keys.is_partial(hash) || index.large_keys.contains_key(&(hash as u32));
         let is_released = match ranges.is_empty() {
             true => !is_recent,
             false => is_large && (!is_recent || !index.definition.get_order().0.is_empty()),
         };
-        if is_released {
-            index.get_keys_mut(is_counted).retain_ranges(hash, ranges);
+        match (is_released, is_counted) {
+            (true, true) => index.filled_keys.remove_counted_key(hash),
+            (true, false) => index.filled_keys.retain_ranges(hash, ranges),
+            (false, _) => {}
         }
     }
 
@@ -51,10 +52,10 @@ impl Arrangement {
             *fuel = remaining_fuel;
             self.rows.get(*next_slot as usize + BATCH_LENGTH).into_iter().flatten().for_each(StoredRow::prefetch);
             let residency = self.residency.as_mut().expect("only a stored input is evicted");
-            let indexes = self.indexes.iter().flatten();
             if let Some(row) = row
-                && (row.is_narrow() || !indexes.clone().any(|index| index.is_row_filled(row, hasher, &mut buffer)))
-                && let is_counted = indexes.clone().any(|index| index.is_row_counted(row, hasher, &mut buffer))
+                && let need = find_row_need(&self.indexes, *next_slot, row, hasher, &mut buffer)
+                && need != RowNeed::Whole
+                && let is_counted = need == RowNeed::Narrow
                 && !(is_counted && row.is_narrow())
                 && let hash = hasher.hash_bytes(row.get_key())
                 && !residency.has_changed(hash)
@@ -69,7 +70,6 @@ impl Arrangement {
         }
         for index in self.indexes.iter_mut().flatten() {
             index.filled_keys.shrink_if_sparse();
-            index.counted_keys.shrink_if_sparse();
         }
         self.compact_slots_if_sparse(hasher, &mut buffer, fuel);
         true
@@ -96,15 +96,44 @@ impl Arrangement {
     }
 }
 
-impl Index {
-    fn is_row_counted(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> bool {
-        !self.counted_keys.is_empty()
-            && self.counted_keys.is_whole(hasher.hash_bytes(self.definition.key.extract_key(row, buffer)))
-    }
+/// What the filled and counted keys need of a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RowNeed {
+    Nothing,
+    Narrow,
+    Whole,
+}
 
-    fn is_row_filled(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> bool {
-        let hash = hasher.hash_bytes(self.definition.key.extract_key(row, buffer));
-        self.filled_keys.find_range(hash, || self.definition.compute_position(row, hasher, buffer)).is_some()
-            && self.definition.contains_row(row)
+/// A row is in no filled or counted key of a built index that lacks it.
+#[inline]
+fn find_row_need(
+    indexes: &[Option<Index>],
+    slot: Slot,
+    row: &StoredRow,
+    hasher: &KeyedHasher,
+    buffer: &mut Vec<u8>,
+) -> RowNeed {
+    let mut need = RowNeed::Nothing;
+    for Index { definition, slots, filled_keys, first_unindexed_slot, .. } in indexes.iter().flatten() {
+        let is_absent = first_unindexed_slot.is_none() && slots.as_ref().is_some_and(|it| !it.contains_slot(slot));
+        if is_absent || filled_keys.is_empty() {
+            continue;
+        }
+        let hash = hasher.hash_bytes(definition.key.extract_key(row, buffer));
+        let (coverage, is_counted) = filled_keys.get_coverage(hash);
+        let is_filled = match coverage {
+            Coverage::Empty => false,
+            Coverage::Partial => {
+                filled_keys.find_range(hash, &definition.compute_position(row, hasher, buffer)).is_some()
+            }
+            Coverage::Whole => true,
+        };
+        if is_filled && !row.is_narrow() && (first_unindexed_slot.is_none() || definition.contains_row(row)) {
+            return RowNeed::Whole;
+        }
+        if is_counted {
+            need = RowNeed::Narrow;
+        }
     }
+    need
 }

@@ -1,7 +1,7 @@
 //! Lets a fill reference the rows of another arrangement instead of copying them from the base.
 
 use super::{Arrangement, Layout};
-use crate::hash::KeyHash;
+use crate::hash::HashedKey;
 use crate::stored_row::StoredRow;
 
 /// The default shares no row.
@@ -16,10 +16,10 @@ pub(crate) struct SharedRows<'a> {
 }
 
 impl SharedRows<'_> {
-    /// Returns a row of `arrangements` that no plan can distinguish from `row`, or else `row`. `hash` is that of its key.
+    /// Returns a row of `arrangements` that no plan can distinguish from `row`, or else `row`.
     #[inline]
-    pub(super) fn deduplicate_row(&mut self, row: StoredRow, hash: KeyHash) -> StoredRow {
-        let candidate = self.arrangement.and_then(|arrangement| arrangement.find_row(row.get_key(), hash));
+    pub(super) fn deduplicate_row(&mut self, row: StoredRow, primary_key: HashedKey<'_>) -> StoredRow {
+        let candidate = self.arrangement.and_then(|arrangement| arrangement.find_row(primary_key));
         let is_equivalent = |candidate: &&StoredRow| self.layout.are_rows_equivalent(&row, candidate);
         let Some(shared_row) = candidate.filter(is_equivalent) else { return row };
         self.shared_bytes += row.get_values().as_bytes().len();

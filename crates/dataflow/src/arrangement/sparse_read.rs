@@ -6,31 +6,19 @@
 
 use std::collections::VecDeque;
 
-use livejoin_data::{Change, ChangeReader, Row};
+use livejoin_data::ChangeReader;
 use rustc_hash::FxHashSet;
 
-use super::residency::BaseRow;
-use super::{Arrangement, KeyDemand, SharedRows, SortPosition};
-use crate::hash::{KeyHash, KeyedHasher, combine_hashes};
+use super::fills::{BaseRow, Fill};
+use super::requests::{RequestKey, compute_request_key};
+use super::{Arrangement, KeyDemand, Miss, SharedRows, SortPosition};
+use crate::hash::KeyedHasher;
 use crate::storage::RangeRows;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
 
 /// Bounds the responses for readers that have ended. A reader whose response is dropped requests it again.
 const RESPONSE_COUNT_MAX: usize = 64;
-
-/// Identifies one start of a request.
-pub(super) type RequestKey = KeyHash;
-
-#[inline]
-pub(super) fn compute_request_key(
-    index_number: usize,
-    key_hash: KeyHash,
-    start: &[u8],
-    hasher: &KeyedHasher,
-) -> RequestKey {
-    combine_hashes(combine_hashes(key_hash, index_number as KeyHash), hasher.hash_bytes(start))
-}
 
 struct SparseRows {
     request: RequestKey,
@@ -50,7 +38,7 @@ pub(super) struct SparseReads {
 impl SparseReads {
     /// Keeps `range` for its reader, and returns true, if it answers a sparse read.
     pub fn accept_rows(&mut self, request: RequestKey, range: RangeRows<'_>) -> bool {
-        let is_sparse = self.requests.remove(&request);
+        let is_sparse = !self.requests.is_empty() && self.requests.remove(&request);
         if is_sparse {
             self.responses.drain(..self.responses.len().saturating_sub(RESPONSE_COUNT_MAX - 1));
             let end = range.next_position.map(SortPosition::from_slice);
@@ -62,7 +50,9 @@ impl SparseReads {
     /// Forgets a start that a response has left out.
     #[inline]
     pub fn cancel_request(&mut self, request: RequestKey) {
-        self.requests.remove(&request);
+        if !self.requests.is_empty() {
+            self.requests.remove(&request);
+        }
     }
 
     /// Must follow a change of the base.
@@ -92,29 +82,26 @@ impl Arrangement {
         hasher: &KeyedHasher,
         mut is_selected: impl FnMut(&StoredRow) -> bool,
     ) -> Option<LoadedRange> {
-        if self.is_key_filled(demand.index_number, hasher.hash_bytes(demand.key)) {
+        if self.is_key_filled(demand.index_number, demand.key.hash) {
             return Some(LoadedRange { end: None });
         }
         let residency = self.residency.as_mut().expect("all keys of any other input are filled");
-        let key = compute_request_key(demand.index_number, hasher.hash_bytes(demand.key), start, hasher);
+        let key = compute_request_key(demand.index_number, demand.key.hash, start, hasher);
         let responses = &mut residency.sparse_reads.responses;
         let response = responses.iter().position(|it| it.request == key).and_then(|index| responses.remove(index));
         let Some(response) = response else { return self.request_sparse_range(demand, start, key, hasher) };
-        let (mut buffer, mut selected_ids) = (Vec::new(), Vec::new());
-        for Change { key, row, .. } in ChangeReader::new(&response.rows) {
-            let values = Row::new(row.expect("a base holds only puts"));
-            let row = StoredRow::new(values.as_bytes(), key);
-            if is_selected(&row) {
-                let hash = hasher.hash_bytes(key);
-                self.add_base_row(
-                    BaseRow { key, hash, values, is_narrow: false },
-                    hasher,
-                    &mut SharedRows::default(),
-                    &mut buffer,
-                );
-                selected_ids.push(hash);
+        let (index_number, shared_rows) = (demand.index_number, &mut SharedRows::default());
+        let fill = &mut Fill { index_number, hasher, shared_rows, buffer: Vec::new(), slots: Vec::new() };
+        let mut selected_ids = Vec::new();
+        for row in ChangeReader::new(&response.rows).map(|change| BaseRow::from_change(change, hasher)) {
+            if is_selected(&StoredRow::new(row.values.as_bytes(), row.key.bytes)) {
+                self.add_base_row(row, false, fill);
+                selected_ids.push(row.key.hash);
+            } else if self.residency.as_ref().is_some_and(|residency| residency.has_changed(row.key.hash)) {
+                self.link_changed_row(row.key, fill);
             }
         }
+        self.link_base_rows(demand.key.hash, fill);
         self.pin_rows(selected_ids);
         Some(LoadedRange { end: response.end })
     }
@@ -126,13 +113,11 @@ impl Arrangement {
         key: RequestKey,
         hasher: &KeyedHasher,
     ) -> Option<LoadedRange> {
-        let was_requested = self.residency.as_ref()?.unanswered.contains(&key);
         let filled_range = self.require_position(demand, start, hasher);
-        let residency = self.residency.as_mut()?;
-        if !was_requested && residency.unanswered.contains(&key) {
-            residency.sparse_reads.requests.insert(key);
+        if filled_range == Err(Miss::Requested) {
+            self.residency.as_mut()?.sparse_reads.requests.insert(key);
         }
-        filled_range.map(|range| LoadedRange { end: range.end })
+        filled_range.ok().map(|range| LoadedRange { end: range.end })
     }
 
     /// Keeps eviction from dropping the rows with `ids`, until `unpin_rows`.

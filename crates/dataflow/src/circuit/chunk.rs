@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use super::Queue;
+use crate::arrangement::Miss;
 use crate::collections::BATCH_LENGTH;
-use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LeftProbes};
+use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LeftKeys, LeftProbes};
 use crate::operator::scan::{Scan, ScanInput};
 use crate::operator::{Context, InputReader, Operator};
 use crate::tuple::RowChange;
@@ -90,56 +91,73 @@ impl<'a> Chunk<'a> {
         mut is_prefetched: bool,
         inputs: &mut InputReader<'_>,
     ) {
+        let mut keys = self.context.buffers.left_keys.take().unwrap_or_default();
+        // A join that waits for rows runs after every response of its inputs, so it tests only one change before a batch.
+        let mut batch_length = if join.requested_change_count > 0 { 1 } else { BATCH_LENGTH };
         while !changes.is_empty() && !self.is_full() {
-            if !mem::take(&mut is_prefetched) {
-                let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
-                let (mut probes, inputs) = (LeftProbes::default(), (inputs.inputs, &*inputs.arrangements));
-                probes.add_changes((join, definition), changes.iter(), (bindings, *scope), inputs, buffers, hasher);
+            let Context { scope, bindings, hasher, .. } = &self.context;
+            keys.compute_keys(definition, changes.iter().take(batch_length), (bindings, *scope), hasher);
+            if !mem::take(&mut is_prefetched) && batch_length > 1 {
+                let mut probes = LeftProbes::default();
+                probes.add_changes((join, definition), changes.iter(), &keys, (inputs.inputs, inputs.arrangements));
                 probes.prefetch_rows();
             }
-            for _ in 0..BATCH_LENGTH {
-                let Some(change) = changes.front().filter(|_| !self.is_full()) else { return };
-                if !join.require_keys(definition, change, inputs, &mut self.context) {
-                    return self.request_later_keys(join, definition, changes, inputs);
-                }
-                if join.may_read_large_key(definition, inputs) {
-                    let read = |fuel: &mut _, context: &mut Context<'_>| {
-                        join.read_large_keys(definition, change, inputs, fuel, context)
-                    };
-                    if self.run_with_fuel(read) != Some(true) {
-                        return;
-                    }
-                }
-                let change = changes.pop_front().expect("the queue is not empty");
-                self.work += 1 + join.apply_left_change(definition, change, inputs, &mut self.context);
+            batch_length = BATCH_LENGTH;
+            match self.apply_left_batch(join, definition, changes, &keys, inputs) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(miss) => self.request_later_keys((join, definition), changes, miss, &mut keys, inputs),
             }
+            break;
         }
+        self.context.buffers.left_keys = Some(keys);
     }
 
-    /// Requests the keys of the changes after the first, so that one round of reads serves them all.
+    /// Applies the first `changes`, which have `keys`. Returns whether it has applied them all.
+    #[inline]
+    fn apply_left_batch(
+        &mut self,
+        join: &mut DeltaJoin,
+        definition: &DeltaJoinDefinition,
+        changes: &mut VecDeque<RowChange>,
+        keys: &LeftKeys,
+        inputs: &mut InputReader<'_>,
+    ) -> Result<bool, Miss> {
+        for keys in keys.iter_changes() {
+            let Some(change) = changes.front().filter(|_| !self.is_full()) else { return Ok(false) };
+            join.require_keys(definition, keys, inputs, self.context.hasher)?;
+            if join.may_read_large_key(definition, inputs) {
+                let read = |fuel: &mut _, context: &mut Context<'_>| {
+                    join.read_large_keys(definition, change, inputs, fuel, context)
+                };
+                if self.run_with_fuel(read) != Some(true) {
+                    return Ok(false);
+                }
+            }
+            let change = changes.pop_front().expect("the queue is not empty");
+            self.work += 1 + join.apply_left_change(definition, change, keys, inputs, &mut self.context);
+        }
+        Ok(true)
+    }
+
+    /// Requests the keys of the changes after the first, which has had a `miss`, so that one round of reads serves them all.
     fn request_later_keys(
         &mut self,
-        join: &DeltaJoin,
-        definition: &DeltaJoinDefinition,
+        (join, definition): (&mut DeltaJoin, &DeltaJoinDefinition),
         changes: &VecDeque<RowChange>,
+        miss: Miss,
+        keys: &mut LeftKeys,
         inputs: &mut InputReader<'_>,
     ) {
+        let first = if miss == Miss::Pending { join.requested_change_count.max(1) } else { 1 };
         let end = changes.len().min(self.work_max);
-        for start in (1..end).step_by(BATCH_LENGTH) {
-            let batch = changes.range(start..end.min(start + BATCH_LENGTH));
-            let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
-            let arrangements = (inputs.inputs, &*inputs.arrangements);
-            // This prefetches the left rows, and the entries of their keys.
-            LeftProbes::default().add_changes(
-                (join, definition),
-                batch.clone(),
-                (bindings, *scope),
-                arrangements,
-                buffers,
-                hasher,
-            );
-            batch.for_each(|change| _ = join.require_keys(definition, change, inputs, &mut self.context));
+        let Context { scope, bindings, hasher, .. } = &self.context;
+        for start in (first..end).step_by(BATCH_LENGTH) {
+            keys.compute_keys(definition, changes.range(start..end), (bindings, *scope), hasher);
+            keys.iter_changes().for_each(|keys| join.prefetch_filled_keys(definition, keys, inputs));
+            keys.iter_changes().for_each(|keys| _ = join.require_keys(definition, keys, inputs, hasher));
         }
+        join.requested_change_count = end;
     }
 
     pub fn run_operator(&mut self, operator: &mut dyn Operator, queue: &mut Queue, is_input_complete: bool) {

@@ -131,11 +131,10 @@ fn require_time_at(
     if cursor > arrangement.history.get_start() {
         return Some(get_updated_time(arrangement.history.get_update(cursor - 1)));
     }
-    if !arrangement.require_key(KeyDemand::new(index_number, CLOCK_KEY, 1), hasher) {
-        return None;
-    }
+    let key = hasher.hash_key(CLOCK_KEY);
+    arrangement.require_key(KeyDemand::new(index_number, key, 1), hasher).ok()?;
     let mut time = None;
-    arrangement.visit_rows(index_number, hasher.hash_bytes(CLOCK_KEY) as u32, cursor, hasher, |row| {
+    arrangement.visit_rows(index_number, key.hash as u32, cursor, hasher, |row| {
         time = decode_clock_row(row.get_values());
     });
     Some(time)

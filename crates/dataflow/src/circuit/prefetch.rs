@@ -87,8 +87,9 @@ impl Circuit {
             && let StepKind::DeltaJoin(join) = step.kind
         {
             let join = (&self.delta_joins[join], &self.program.delta_joins[join]);
-            let (bindings, inputs) = ((&self.bindings, step.output_scope), (&self.inputs[..], arrangements));
-            probes.add_changes(join, queue.changes.iter(), bindings, inputs, buffers, hasher);
+            let keys = buffers.left_keys.get_or_insert_default();
+            keys.compute_keys(join.1, queue.changes.iter(), (&self.bindings, step.output_scope), hasher);
+            probes.add_changes(join, queue.changes.iter(), keys, (&self.inputs[..], arrangements));
         }
     }
 

@@ -6,7 +6,7 @@
 use std::iter;
 
 use super::lists::ListLinks;
-use super::{NO_SLOT, Slot, prefetch_element, prefetch_front, round_capacity};
+use super::{NO_SLOT, Slot, find_grown_length, prefetch_element, prefetch_front, round_capacity};
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -44,6 +44,12 @@ impl HashIndex {
         prefetch_element(&self.entries, index.wrapping_add(PREFETCHED_ENTRY_COUNT));
     }
 
+    /// As `prefetch`, for only the first entry.
+    #[inline]
+    pub fn prefetch_home(&self, hash: u32) {
+        prefetch_element(&self.entries, self.get_home_index(hash) as Slot);
+    }
+
     #[inline]
     pub fn find(&self, hash: u32, has_key: impl FnMut(Slot) -> bool) -> Option<Slot> {
         self.find_index(hash, has_key).ok().map(|index| self.entries[index].slot)
@@ -52,11 +58,17 @@ impl HashIndex {
     /// Adds `slot`, whose key must be absent.
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
+        self.reserve(1);
         self.occupied_count += 1;
-        if self.occupied_count * 4 > self.entries.len() * 3 {
-            self.grow();
-        }
         self.store_entry(Entry { hash, slot });
+    }
+
+    /// Makes room for `slot_count` further slots.
+    #[inline]
+    pub fn reserve(&mut self, slot_count: usize) {
+        if let Some(length) = find_grown_length(self.entries.len(), self.occupied_count + slot_count) {
+            self.grow(length);
+        }
     }
 
     #[inline]
@@ -115,9 +127,8 @@ impl HashIndex {
     }
 
     #[cold]
-    fn grow(&mut self) {
-        let entries = create_entries(self.entries.len() * 4 / 3 + 4);
-        let previous_entries = std::mem::replace(&mut self.entries, entries);
+    fn grow(&mut self, length_min: usize) {
+        let previous_entries = std::mem::replace(&mut self.entries, create_entries(length_min));
         previous_entries.iter().filter(|entry| entry.slot != NO_SLOT).for_each(|&entry| self.store_entry(entry));
     }
 }
@@ -153,15 +164,33 @@ impl MultiIndex {
         &self.links
     }
 
+    /// Makes room for `hash_count` further hashes, and for the slots below `slot_end`.
+    pub fn reserve(&mut self, hash_count: usize, slot_end: usize) {
+        self.heads.reserve(hash_count);
+        self.links.reserve(slot_end);
+    }
+
+    #[inline]
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.links.is_linked(slot)
+    }
+
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
-        match self.heads.find_index(hash, |_| true) {
-            Ok(index) => self.links.push_front(&mut self.heads.entries[index].slot, slot),
-            Err(_) => {
-                self.links.push_front(&mut { NO_SLOT }, slot);
-                self.heads.insert(hash, slot);
-            }
+        self.insert_all(hash, &[slot]);
+    }
+
+    /// `slots` must not be empty. Returns whether the list had other slots.
+    #[inline]
+    pub fn insert_all(&mut self, hash: u32, slots: &[Slot]) -> bool {
+        let index = self.heads.find_index(hash, |_| true).ok();
+        let mut head = index.map_or(NO_SLOT, |index| self.heads.entries[index].slot);
+        slots.iter().for_each(|&slot| self.links.push_front(&mut head, slot));
+        match index {
+            Some(index) => self.heads.entries[index].slot = head,
+            None => self.heads.insert(hash, head),
         }
+        index.is_some()
     }
 
     #[inline]

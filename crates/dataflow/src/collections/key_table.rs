@@ -3,7 +3,7 @@
 //! Linear probing costs one cache miss per lookup, at an address that can be prefetched. Entries have no padding, and the
 //! capacity need not be a power of two.
 
-use super::{prefetch_address, round_capacity};
+use super::{find_grown_length, prefetch_address, round_capacity};
 use crate::hash::KeyHash;
 
 const PASS_COUNT: usize = 16;
@@ -56,9 +56,9 @@ impl<Value: TableValue> KeyTable<Value> {
     }
 
     /// Passes over the table several times, so that removing a prefix or a suffix of the keys leaves its load even.
-    pub fn iter_hashes(&self) -> impl Iterator<Item = KeyHash> {
+    pub fn iter_entries(&self) -> impl Iterator<Item = (KeyHash, Value)> {
         let entries = (0..PASS_COUNT).flat_map(|pass| self.entries.iter().skip(pass).step_by(PASS_COUNT));
-        entries.filter(|entry| entry.is_occupied()).map(Entry::get_hash)
+        entries.filter(|entry| entry.is_occupied()).map(|entry| (entry.get_hash(), entry.value))
     }
 
     #[inline]
@@ -78,12 +78,18 @@ impl<Value: TableValue> KeyTable<Value> {
         self.entries.get_mut(self.find_index(hash)).filter(|entry| entry.is_occupied()).map(|entry| &mut entry.value)
     }
 
+    /// Makes room for `key_count` further keys.
+    #[inline]
+    pub fn reserve(&mut self, key_count: usize) {
+        if let Some(length) = find_grown_length(self.entries.len(), self.occupied_count + key_count) {
+            self.rebuild_table(length, |_| true);
+        }
+    }
+
     /// Returns the value of `hash`, which is `initial_value` if it had none.
     #[inline]
     pub fn ensure_value(&mut self, hash: KeyHash, initial_value: Value) -> &mut Value {
-        if (self.occupied_count + 1) * 4 > self.entries.len() * 3 {
-            self.rebuild_table(self.entries.len() * 4 / 3 + 4, |_| true);
-        }
+        self.reserve(1);
         let entry = &mut self.entries[self.find_index(hash)];
         if !entry.is_occupied() {
             *entry = Entry { hash: hash.to_ne_bytes(), value: initial_value };
@@ -186,7 +192,7 @@ mod tests {
         hashes[..20_000].iter().for_each(|&hash| _ = table.ensure_value(hash, 0));
         assert!(find_longest_cluster(&table) < 1000);
 
-        let listed_hashes: Vec<_> = table.iter_hashes().collect();
+        let listed_hashes: Vec<_> = table.iter_entries().map(|(hash, _)| hash).collect();
         assert!(listed_hashes[..16_000].iter().all(|&hash| table.remove_key(hash)));
         (0..16_000).for_each(|_| _ = table.ensure_value(rng.random(), 0));
         assert!(find_longest_cluster(&table) < 1000);
@@ -211,7 +217,7 @@ mod tests {
                 _ => assert_eq!(table.ensure_value(hash, value), expected.entry(hash).or_insert(value)),
             }
             assert!(hashes.iter().all(|hash| table.find_value(*hash) == expected.get(hash)));
-            assert_eq!(table.iter_hashes().count(), expected.len());
+            assert_eq!(table.iter_entries().count(), expected.len());
         }
     }
 }

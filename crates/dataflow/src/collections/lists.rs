@@ -2,13 +2,16 @@
 
 use std::iter;
 
-use super::{NO_SLOT, Slot, grow_to, prefetch_element};
+use super::{NO_SLOT, Slot, grow_to, prefetch_element, reserve_length};
 
 #[derive(Clone, Copy)]
 struct ListLink {
     previous: Slot,
     next: Slot,
 }
+
+/// The `previous` of a slot that is in no list.
+const UNLINKED: Slot = NO_SLOT - 1;
 
 /// The links of disjoint lists whose heads are stored elsewhere.
 #[derive(Clone, Default)]
@@ -25,7 +28,7 @@ impl ListLinks {
     pub fn prefetch_neighbors(&self, slot: Slot) {
         if let Some(link) = self.0.get(slot as usize) {
             // Prefetching an unmapped address costs a page walk.
-            [link.previous, link.next].into_iter().for_each(|it| self.prefetch(if it == NO_SLOT { slot } else { it }));
+            [link.previous, link.next].into_iter().for_each(|it| self.prefetch(if it >= UNLINKED { slot } else { it }));
         }
     }
 
@@ -35,9 +38,19 @@ impl ListLinks {
     }
 
     #[inline]
+    pub fn is_linked(&self, slot: Slot) -> bool {
+        self.0.get(slot as usize).is_some_and(|link| link.previous != UNLINKED)
+    }
+
+    /// Makes room for the slots below `slot_end`.
+    pub fn reserve(&mut self, slot_end: usize) {
+        reserve_length(&mut self.0, slot_end);
+    }
+
+    #[inline]
     pub fn push_front(&mut self, head: &mut Slot, slot: Slot) {
         let link = ListLink { previous: NO_SLOT, next: *head };
-        grow_to(&mut self.0, slot as usize + 1, || link);
+        grow_to(&mut self.0, slot as usize + 1, || ListLink { previous: UNLINKED, next: NO_SLOT });
         self.0[slot as usize] = link;
         if *head != NO_SLOT {
             self.0[*head as usize].previous = slot;
@@ -49,6 +62,7 @@ impl ListLinks {
     #[inline]
     pub fn unlink(&mut self, slot: Slot) -> Option<Slot> {
         let ListLink { previous, next } = self.0[slot as usize];
+        self.0[slot as usize].previous = UNLINKED;
         if next != NO_SLOT {
             self.0[next as usize].previous = previous;
         }

@@ -32,7 +32,7 @@ impl SlotAllocator {
     #[inline]
     pub fn allocate_slot(&mut self) -> Slot {
         self.free_slots.pop().unwrap_or_else(|| {
-            assert!(self.slot_count < NO_SLOT, "a container holds fewer than 2^32 elements");
+            assert!(self.slot_count < NO_SLOT - 1, "a container holds fewer than 2^32 elements");
             self.slot_count += 1;
             self.slot_count - 1
         })
@@ -70,10 +70,16 @@ pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, create_element: i
 }
 
 #[inline]
-fn reserve_length<T>(elements: &mut Vec<T>, length: usize) {
+pub(crate) fn reserve_length<T>(elements: &mut Vec<T>, length: usize) {
     if length > elements.capacity() {
         elements.reserve_exact(round_capacity::<T>(length + length / 8 + 3) - elements.len());
     }
+}
+
+/// Returns the new length of a hash table of `length` entries, if more than 3/4 of them would be occupied by `occupied_count`.
+#[inline]
+fn find_grown_length(length: usize, occupied_count: usize) -> Option<usize> {
+    (occupied_count * 4 > length * 3).then(|| (length * 4 / 3 + 4).max((occupied_count * 4).div_ceil(3)))
 }
 
 /// Returns the capacity that fills the allocator's block for `length` elements. It has four block sizes per power of two.

@@ -35,6 +35,7 @@ use bumpalo::Bump;
 use livejoin_data::EvaluationError;
 use slab::Slab;
 
+use self::delta_join::LeftKeys;
 use self::sorted_rows::LimitedRows;
 use self::thresholds::Thresholds;
 use crate::ViewError;
@@ -96,6 +97,8 @@ pub(crate) struct Buffers {
     /// The key of a changed row, while its consumers use the other buffers.
     pub key: Vec<u8>,
     pub arena: Bump,
+    /// Boxed, since a delta join takes it while it uses the other buffers.
+    pub left_keys: Option<Box<LeftKeys>>,
     /// The bytes that an operator has computed for the current change, which its chunk counts as work.
     pub computed_bytes: usize,
 }

@@ -95,18 +95,18 @@ impl DeltaJoin {
                 continue;
             };
             let (arrangement, cursor) = inputs.get_input(lookup.input);
-            let (index_number, hash) = (self.indexes[pass].index_number, context.hasher.hash_bytes(&key) as u32);
+            let (index_number, key) = (self.indexes[pass].index_number, context.hasher.hash_key(&key));
             if read.progress.is_none() {
-                let known_count = self.find_known_count(definition, pass, &key, cursor, context);
-                if known_count.is_some() || arrangement.is_key_small(index_number, hash) {
+                let known_count = self.find_known_count(definition, pass, key, cursor, context);
+                if known_count.is_some() || arrangement.is_key_small(index_number, key.hash as u32) {
                     read.row_counts.push(known_count);
                     continue;
                 }
             }
             let (start, count) = read.progress.get_or_insert_default();
-            let range = RangeRead { demand: lookup.create_demand(index_number, &key), cursor, start };
+            let range = RangeRead { demand: lookup.create_demand(index_number, key), cursor, start };
             let outcome = arrangement.read_range(range, context.hasher, fuel, &mut |_, row| {
-                let has_key = lookup.index.key.has_key(row, &key, &mut context.buffers.bytes);
+                let has_key = lookup.index.key.has_key(row, key.bytes, &mut context.buffers.bytes);
                 *count += i64::from(has_key && test_right_filter(filter, row, &context.buffers.arena));
                 ControlFlow::Continue(1)
             });
@@ -156,7 +156,8 @@ impl DeltaJoin {
                 if rows.len() < remaining_rows.len() { ReadOutcome::OutOfFuel } else { ReadOutcome::Exhausted }
             } else {
                 let has_later_updates = cursor < arrangement.history.get_end();
-                let range = RangeRead { demand: lookup.create_demand(index_number, &key), cursor, start };
+                let range =
+                    RangeRead { demand: lookup.create_demand(index_number, hasher.hash_key(&key)), cursor, start };
                 let outcome = arrangement.read_range(range, hasher, fuel, &mut |_, row| {
                     if lookup.index.key.has_key(row, &key, &mut context.buffers.bytes) {
                         *count += 1;

@@ -9,6 +9,7 @@ use livejoin_data::{append_key, encode_row};
 use crate::arrangement::{Arrangement, ColumnMask, ColumnSet, Cursor, IndexDefinition, KeyDemand};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_element};
+use crate::hash::HashedKey;
 use crate::operator::{INSERT, RETRACT};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Location, Scalar, Source};
@@ -50,6 +51,13 @@ impl Lookup {
     #[inline]
     pub fn encode_key<'a>(&self, left: Environment<'_>, buffer: &'a mut Vec<u8>, arena: &Bump) -> Option<&'a [u8]> {
         buffer.clear();
+        self.append_key(left, buffer, arena)?;
+        Some(buffer)
+    }
+
+    /// Fails if the key contains NULL.
+    #[inline]
+    pub fn append_key(&self, left: Environment<'_>, buffer: &mut Vec<u8>, arena: &Bump) -> Option<()> {
         for scalar in &self.key {
             match scalar.as_column() {
                 Some(&location) => Some(left.read(location)).filter(|value| !value.is_null())?.append_key(buffer),
@@ -59,7 +67,7 @@ impl Lookup {
                 }
             }
         }
-        Some(buffer)
+        Some(())
     }
 
     #[inline]
@@ -74,7 +82,7 @@ impl Lookup {
     }
 
     #[inline]
-    pub fn create_demand<'a>(&self, index_number: usize, key: &'a [u8]) -> KeyDemand<'a> {
+    pub fn create_demand<'a>(&self, index_number: usize, key: HashedKey<'a>) -> KeyDemand<'a> {
         KeyDemand { index_number, key, row_count: self.index.requested_rows_max, counted_columns: self.counted_columns }
     }
 

@@ -7,6 +7,7 @@
 //! A change costs O(1) plus its output, except that the first left row of a counted key reads the rows of that key.
 
 mod large_keys;
+mod left_keys;
 mod lookup;
 mod multi_row;
 mod probes;
@@ -17,13 +18,15 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 
 use self::large_keys::{KeySnapshot, LargeKeyRead};
+pub(crate) use self::left_keys::{ChangeKeys, LeftKeys};
 pub(crate) use self::lookup::{CountRows, Lookup, LookupIndex, LookupKind};
 pub(crate) use self::probes::{LeftProbes, RightProbes};
 use super::join::Shape;
 use super::row_table::{RowHeader, RowTable};
 use super::{Buffers, Context, InputReader};
-use crate::arrangement::Update;
+use crate::arrangement::{Miss, Update};
 use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
+use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Location, RowChange, RowId, Source, Tuple};
 
@@ -59,6 +62,8 @@ pub(crate) struct DeltaJoin {
     /// The progress of the first queued left change.
     large_key_read: Option<Box<LargeKeyRead>>,
     key_snapshot: Option<Rc<KeySnapshot>>,
+    /// A hint: the number of first queued left changes whose keys have been requested.
+    pub requested_change_count: usize,
 }
 
 impl DeltaJoin {
@@ -69,31 +74,42 @@ impl DeltaJoin {
             indexes: definition.lookups.iter().map(create_index).collect(),
             large_key_read: None,
             key_snapshot: None,
+            requested_change_count: 0,
         }
     }
 
-    /// Returns whether the keys that `change` starts to watch are in memory, and otherwise requests them all.
+    /// Starts loading what `require_keys` reads.
+    #[inline]
+    pub fn prefetch_filled_keys(
+        &self,
+        definition: &DeltaJoinDefinition,
+        keys: ChangeKeys<'_>,
+        inputs: &mut InputReader<'_>,
+    ) {
+        for (lookup_index, (lookup, index)) in definition.lookups.iter().zip(&self.indexes).enumerate() {
+            if let Some(key) = keys.get_key(lookup_index) {
+                inputs.get_input(lookup.input).0.prefetch_filled_key(index.index_number, key.hash);
+            }
+        }
+    }
+
+    /// Succeeds if all `keys` of a change are in memory, and otherwise requests them all.
     #[inline]
     pub fn require_keys(
         &self,
         definition: &DeltaJoinDefinition,
-        change: &RowChange,
+        keys: ChangeKeys<'_>,
         inputs: &mut InputReader<'_>,
-        context: &mut Context<'_>,
-    ) -> bool {
-        let Some(new) = change.new.as_deref() else { return true };
-        let mut are_filled = true;
-        for (lookup, index) in definition.lookups.iter().zip(&self.indexes) {
-            let (arrangement, _) = inputs.get_input(lookup.input);
-            let left = context.bindings.get_environment(context.scope, change.binding, new);
-            if arrangement.residency.is_some()
-                && !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
-                && let Some(key) = lookup.encode_key(left, &mut context.buffers.bytes, &context.buffers.arena)
-            {
-                are_filled &= arrangement.require_key(lookup.create_demand(index.index_number, key), context.hasher);
+        hasher: &KeyedHasher,
+    ) -> Result<(), Miss> {
+        let mut miss = None;
+        for (lookup_index, (lookup, index)) in definition.lookups.iter().zip(&self.indexes).enumerate() {
+            if let Some(key) = keys.get_key(lookup_index) {
+                let demand = lookup.create_demand(index.index_number, key);
+                miss = miss.max(inputs.get_input(lookup.input).0.require_key(demand, hasher).err());
             }
         }
-        are_filled
+        miss.map_or(Ok(()), Err)
     }
 
     /// Returns whether a left row watches the key with `hash` in the index `index_number` of one lookup's input.
@@ -108,6 +124,7 @@ impl DeltaJoin {
         &mut self,
         definition: &DeltaJoinDefinition,
         change: RowChange,
+        keys: ChangeKeys<'_>,
         inputs: &mut InputReader<'_>,
         context: &mut Context<'_>,
     ) -> usize {
@@ -121,9 +138,10 @@ impl DeltaJoin {
         let change = LeftChange { slot, id, binding, old, new };
         let read_count = match definition.lookups[0].kind {
             LookupKind::Rows => self.expand_left_change(definition, change, inputs, context),
-            _ => self.extend_left_change(definition, change, inputs, context),
+            _ => self.extend_left_change(definition, change, keys, inputs, context),
         };
         self.large_key_read = None;
+        self.requested_change_count = self.requested_change_count.saturating_sub(1);
         if is_deleted {
             self.rows.remove_row(slot);
         }
@@ -176,6 +194,7 @@ impl DeltaJoin {
     pub fn remove_binding(&mut self, definition: &DeltaJoinDefinition, binding: Slot, inputs: &mut InputReader<'_>) {
         self.large_key_read.take_if(|read| read.binding == binding);
         self.key_snapshot = None;
+        self.requested_change_count = 0;
         while let Some(slot) = self.rows.get_first_slot(binding) {
             self.rows.remove_row(slot);
             for (index, lookup) in self.indexes.iter_mut().zip(&definition.lookups) {

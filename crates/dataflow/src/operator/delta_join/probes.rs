@@ -5,14 +5,12 @@
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::{DeltaJoin, DeltaJoinDefinition};
+use super::{DeltaJoin, DeltaJoinDefinition, LeftKeys};
 use crate::arrangement::{Arrangement, KeyProbes};
-use crate::bindings::{Bindings, ScopeId};
 use crate::collections::{BATCH_LENGTH, MultiIndex, NO_SLOT, Slot};
-use crate::hash::KeyedHasher;
+use crate::operator::CircuitInput;
 use crate::operator::row_table::RowTable;
-use crate::operator::{Buffers, CircuitInput};
-use crate::tuple::{RowChange, prefetch_sources};
+use crate::tuple::RowChange;
 
 type ProbeBuffer<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
 
@@ -52,31 +50,25 @@ pub(crate) struct LeftProbes<'a> {
 }
 
 impl<'a> LeftProbes<'a> {
-    /// Adds the first batch of `changes`, whose bindings are in `scope`.
+    /// Adds the first batch of `changes`, which has `keys`.
     #[inline]
     pub fn add_changes(
         &mut self,
         (join, definition): (&'a DeltaJoin, &DeltaJoinDefinition),
-        changes: impl Iterator<Item = &'a RowChange> + Clone,
-        (bindings, scope): (&Bindings, ScopeId),
+        changes: impl Iterator<Item = &'a RowChange>,
+        keys: &LeftKeys,
         (inputs, arrangements): (&[CircuitInput], &'a Slab<Arrangement>),
-        Buffers { bytes, arena, .. }: &mut Buffers,
-        hasher: &KeyedHasher,
     ) {
-        changes.clone().take(BATCH_LENGTH).flat_map(|change| &change.new).for_each(|tuple| prefetch_sources(tuple));
-        for change in changes.take(BATCH_LENGTH) {
+        for (keys, change) in keys.iter_changes().zip(changes) {
             self.changes.push((join, change, NO_SLOT));
-            let Some(new) = change.new.as_deref() else { continue };
-            let left = bindings.get_environment(scope, change.binding, new);
-            for (index, lookup) in join.indexes.iter().zip(&definition.lookups) {
-                if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
-                    && let Some(key) = lookup.encode_key(left, bytes, arena)
-                {
-                    let hash = hasher.hash_bytes(key);
-                    let arrangement = &arrangements[inputs[lookup.input].arrangement];
-                    self.lists.push((&index.slots, hash as u32));
-                    let is_counted = arrangement.are_narrow_rows_sufficient(lookup.counted_columns);
-                    self.right_keys.add_key(arrangement, index.index_number, hash, is_counted);
+            for (lookup_index, (index, lookup)) in join.indexes.iter().zip(&definition.lookups).enumerate() {
+                if let Some(key) = keys.get_key(lookup_index) {
+                    self.lists.push((&index.slots, key.hash as u32));
+                    self.right_keys.add_key(
+                        &arrangements[inputs[lookup.input].arrangement],
+                        index.index_number,
+                        key.hash,
+                    );
                 }
             }
         }

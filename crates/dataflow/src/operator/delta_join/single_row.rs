@@ -1,10 +1,11 @@
 //! Lookups that extend a left row by one source: a row by its primary key, or a count.
 
 use super::lookup::{decode_count, test_filter, test_right_filter};
-use super::{DeltaJoin, DeltaJoinDefinition, LeftChange, LookupKind, RightChange};
+use super::{ChangeKeys, DeltaJoin, DeltaJoinDefinition, LeftChange, LookupKind, RightChange};
 use crate::arrangement::Cursor;
 use crate::bytes::are_bytes_equal;
 use crate::collections::Slot;
+use crate::hash::HashedKey;
 use crate::operator::row_table::{RowHeader, RowTable};
 use crate::operator::{Buffers, Context, InputReader};
 use crate::stored_row::StoredRow;
@@ -17,6 +18,7 @@ impl DeltaJoin {
         &mut self,
         definition: &DeltaJoinDefinition,
         LeftChange { slot, id, binding, old, mut new }: LeftChange,
+        keys: ChangeKeys<'_>,
         inputs: &mut InputReader<'_>,
         context: &mut Context<'_>,
     ) -> usize {
@@ -38,7 +40,7 @@ impl DeltaJoin {
                 }
             }
             if let Some(new) = &mut new {
-                read_count += self.append_source(definition, lookup_index, slot, new, inputs, context);
+                read_count += self.append_source(definition, (lookup_index, keys), slot, new, inputs, context);
             }
         }
         if let Some(new) = &new {
@@ -108,18 +110,18 @@ impl DeltaJoin {
         &self,
         definition: &DeltaJoinDefinition,
         lookup_index: usize,
-        key: &[u8],
+        key: HashedKey<'_>,
         cursor: Cursor,
         context: &mut Context<'_>,
     ) -> Option<i64> {
         let (lookup, index) = (&definition.lookups[lookup_index], &self.indexes[lookup_index]);
-        let shared_count = index.slots.iter(context.hasher.hash_bytes(key) as u32).find_map(|slot| {
+        let shared_count = index.slots.iter(key.hash as u32).find_map(|slot| {
             let sources = self.rows.get_sources(slot);
             let other = context.bindings.get_environment(context.scope, self.rows.get_header(slot).binding, sources);
-            let has_key = lookup.has_key(other, key, &mut context.buffers.bytes, &context.buffers.arena);
+            let has_key = lookup.has_key(other, key.bytes, &mut context.buffers.bytes, &context.buffers.arena);
             has_key.then(|| decode_count(&sources[definition.left.width + lookup_index]))
         });
-        shared_count.or_else(|| index.find_released_count(key, cursor))
+        shared_count.or_else(|| index.find_released_count(key.bytes, cursor))
     }
 
     /// Performs a lookup for the left row in `slot`, and starts to watch its key. Returns the number of rows read.
@@ -127,28 +129,26 @@ impl DeltaJoin {
     fn append_source(
         &mut self,
         definition: &DeltaJoinDefinition,
-        lookup_index: usize,
+        (lookup_index, keys): (usize, ChangeKeys<'_>),
         slot: Slot,
         tuple: &mut Tuple,
         inputs: &mut InputReader<'_>,
         context: &mut Context<'_>,
     ) -> usize {
         let (lookup, index_number) = (&definition.lookups[lookup_index], self.indexes[lookup_index].index_number);
-        let (binding, mut buffer) = (self.rows.get_header(slot).binding, std::mem::take(&mut context.buffers.key));
-        let left = context.bindings.get_environment(context.scope, binding, tuple);
-        let Some(key) = lookup.encode_key(left, &mut buffer, &context.buffers.arena) else {
+        let binding = self.rows.get_header(slot).binding;
+        let Some(key) = keys.get_key(lookup_index) else {
             let is_count = matches!(lookup.kind, LookupKind::Count { .. });
             tuple.push(is_count.then(|| definition.count_rows.encode_count(0)).flatten());
-            context.buffers.key = buffer;
             return 0;
         };
         let (hasher, (arrangement, cursor)) = (context.hasher, inputs.get_input(lookup.input));
-        let (hash, source_index, mut read_count) = (hasher.hash_bytes(key) as u32, tuple.len(), 0);
+        let (hash, source_index, mut read_count) = (key.hash as u32, tuple.len(), 0);
         match &lookup.kind {
             LookupKind::Row { filter } => {
                 tuple.push(None);
                 arrangement.visit_rows(index_number, hash, cursor, hasher, |row| {
-                    if are_bytes_equal(row.get_key(), key) {
+                    if are_bytes_equal(row.get_key(), key.bytes) {
                         tuple[source_index] = Some(row.clone());
                     }
                 });
@@ -164,7 +164,7 @@ impl DeltaJoin {
                 let count = known_count.unwrap_or_else(|| {
                     let mut count = 0;
                     arrangement.visit_rows(index_number, hash, cursor, hasher, |row| {
-                        let has_key = lookup.index.key.has_key(row, key, &mut context.buffers.bytes);
+                        let has_key = lookup.index.key.has_key(row, key.bytes, &mut context.buffers.bytes);
                         count += i64::from(has_key && test_right_filter(filter, row, &context.buffers.arena));
                         read_count += 1;
                     });
@@ -175,7 +175,6 @@ impl DeltaJoin {
             LookupKind::Rows => unreachable!("a lookup of several rows is the only one of its join"),
         }
         self.indexes[lookup_index].insert_slot(slot, hash, arrangement);
-        context.buffers.key = buffer;
         read_count
     }
 }

@@ -11,6 +11,7 @@ use super::bounds::{PositionBounds, compute_bounds};
 use super::range_condition::classify_columns;
 use crate::arrangement::{ColumnSet, IndexDefinition, KeyDemand};
 use crate::collections::{Interval, Slot};
+use crate::hash::HashedKey;
 use crate::operator::errors::create_error_row;
 use crate::operator::top_k::WindowBounds;
 use crate::operator::{Buffers, Context};
@@ -140,6 +141,10 @@ impl ScanDefinition {
         }
         buffers.bytes.clear();
         for scalar in &self.key {
+            if let Some(value) = scalar.as_column().map(|&it| environment.read(it)).filter(|it| !it.is_null()) {
+                value.append_key(&mut buffers.bytes);
+                continue;
+            }
             match environment.evaluate(scalar, &buffers.arena)? {
                 datum if datum.is_null() => return Ok(None),
                 datum => append_key(&mut buffers.bytes, datum),
@@ -150,7 +155,7 @@ impl ScanDefinition {
 
     /// Describes a read that expects to use `row_count` rows of `key`.
     #[inline]
-    pub(super) fn create_demand<'a>(&self, index_number: usize, key: &'a [u8], row_count: usize) -> KeyDemand<'a> {
+    pub(super) fn create_demand<'a>(&self, index_number: usize, key: HashedKey<'a>, row_count: usize) -> KeyDemand<'a> {
         KeyDemand::new(index_number, key, row_count.min(self.index.requested_rows_max))
     }
 

@@ -37,7 +37,7 @@ use self::suspended::SuspendedReads;
 use self::trigram_index::Candidates;
 use super::sorted_rows::LimitedRows;
 use super::{Context, INSERT, RETRACT};
-use crate::arrangement::{Arrangement, Cursor, RangeRead, ReadOutcome, SortPosition, Update};
+use crate::arrangement::{Arrangement, Cursor, RangeRead, ReadOutcome, Update};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow, prefetch_front, prefetch_value};
 use crate::eviction::KeyUse;
@@ -192,10 +192,10 @@ impl Scan {
         let definition = &*self.definition;
         let Some(range) = definition.compute_range(binding, context) else { return true };
         let Some((key, _)) = definition.compute_lookup(binding, context) else { return true };
-        let demand = definition.create_demand(self.index_number, &key, add_slack(range.end));
-        input.arrangement.is_key_filled(self.index_number, context.hasher.hash_bytes(&key))
+        let demand = definition.create_demand(self.index_number, context.hasher.hash_key(&key), add_slack(range.end));
+        input.arrangement.is_key_filled(self.index_number, demand.key.hash)
             || !definition.compute_bounds(binding, context).start.is_empty()
-            || input.arrangement.require_position(demand, &SortPosition::new(), context.hasher).is_some()
+            || input.arrangement.require_position(demand, &[], context.hasher).is_ok()
     }
 
     /// Adds what the bindings need of the key with `hash` in the index `index_number`.
@@ -477,7 +477,7 @@ impl Scan {
             BindingIndex::Ranges(_, intervals) => intervals[binding as usize].as_ref().expect("a key has an interval"),
         };
         let read = RangeRead {
-            demand: definition.create_demand(self.index_number, key, usize::MAX),
+            demand: definition.create_demand(self.index_number, hasher.hash_key(key), usize::MAX),
             cursor: input.cursor,
             start,
         };

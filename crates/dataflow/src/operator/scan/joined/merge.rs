@@ -1,15 +1,22 @@
 //! Finds the first matches in a range of positions among the keys of several left rows, in steps.
+//!
+//! Most rows of a merge lie beyond its end. So a step only computes a prefix of the sort key for the rows of small keys, and
+//! then tests them in that order until it reaches the end. Other keys are read in the order of the index.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::ControlFlow;
+use std::slice;
 
 use smallvec::SmallVec;
 
 use super::{BLOCKED_READS_MAX, JoinedPages};
-use crate::arrangement::{PositionRange, RangeRead, SortPosition};
-use crate::collections::Slot;
+use crate::arrangement::{KeyDemand, KeyProbes, Miss, PositionRange, RangeRead, ReadOutcome, SortPosition};
+use crate::collections::{BATCH_LENGTH, Slot};
+use crate::hash::HashedKey;
 use crate::operator::Context;
 use crate::operator::scan::ScanInput;
+use crate::operator::scan::page::compute_point;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
 
@@ -22,14 +29,36 @@ pub(super) struct Candidate {
 
 struct KeyRead {
     left_slot: Slot,
+    /// `None` until the read has started in the order of the index.
+    progress: Option<Box<KeyProgress>>,
+}
+
+struct KeyProgress {
     start: SortPosition,
     /// The rows to request next if they are not in memory. It grows with the visited rows.
     row_count: usize,
 }
 
+/// The rows of the small keys of one step.
+#[derive(Default)]
+struct UnsortedRows {
+    /// With their left rows.
+    rows: Vec<(StoredRow, Slot)>,
+    /// A prefix of the position of each row in the high bits, and its index in the low ones.
+    prefixes: Vec<Reverse<u128>>,
+}
+
+/// The low bits of an element of `UnsortedRows::prefixes`.
+const INDEX_MASK: u128 = u32::MAX as u128;
+
 pub(super) struct Merge {
     pub binding: Slot,
     reads: VecDeque<KeyRead>,
+    /// The number of first reads that were waiting for rows at the end of the last step.
+    blocked_count: usize,
+    start: SortPosition,
+    /// The length of the first request for each key.
+    row_count: usize,
     /// All matches that the reads have found below `end`.
     candidates: BTreeMap<SortPosition, Candidate>,
     /// Exclusive. It falls while there are more than `match_count_max` matches, except that it never divides the matches
@@ -43,14 +72,14 @@ impl Merge {
     /// `row_count` is the length of the first request for each key.
     pub fn new(
         binding: Slot,
-        range: PositionRange,
+        PositionRange { start, end }: PositionRange,
         slots: Vec<Slot>,
         match_count_max: usize,
         row_count: usize,
     ) -> Self {
-        let reads = slots.into_iter().map(|left_slot| KeyRead { left_slot, start: range.start.clone(), row_count });
-        let reads = reads.collect();
-        Self { binding, reads, candidates: BTreeMap::new(), end: range.end, match_count: 0, match_count_max }
+        let reads = slots.into_iter().map(|left_slot| KeyRead { left_slot, progress: None }).collect();
+        let candidates = BTreeMap::new();
+        Self { binding, reads, blocked_count: 0, start, row_count, candidates, end, match_count: 0, match_count_max }
     }
 
     pub fn get_end(&self) -> Option<&SortPosition> {
@@ -73,48 +102,146 @@ impl Merge {
         fuel: &mut usize,
         context: &mut Context<'_>,
     ) -> bool {
-        let (definition, hasher, mut index) = (&*pages.definition, context.hasher, 0);
-        while *fuel > 0
-            && index < BLOCKED_READS_MAX
-            && let Some(KeyRead { left_slot, mut start, mut row_count }) = self.reads.remove(index)
+        let (mut unsorted_rows, mut blocked_reads) = (UnsortedRows::default(), Vec::new());
+        let mut prefetched_count = usize::from(self.blocked_count > 0);
+        while *fuel > 0 && blocked_reads.len() < BLOCKED_READS_MAX && !self.reads.is_empty() {
+            if prefetched_count == 0 {
+                self.prefetch_reads(pages, input, blocked_reads.is_empty());
+                prefetched_count = BATCH_LENGTH;
+            }
+            prefetched_count -= 1;
+            let mut read = self.reads.pop_front().expect("it is not empty");
+            match self.read_key(&mut read, &mut unsorted_rows, pages, input, fuel, context) {
+                Ok(true) => *fuel = fuel.saturating_sub(1),
+                Ok(false) => self.reads.push_front(read),
+                // The keys of the later reads have been requested together with this one.
+                Err(Miss::Pending) if blocked_reads.is_empty() && self.blocked_count > 0 => {
+                    self.reads.push_front(read);
+                    break;
+                }
+                Err(_) => blocked_reads.push(read),
+            }
+            self.blocked_count = self.blocked_count.saturating_sub(1);
+        }
+        self.blocked_count += blocked_reads.len();
+        blocked_reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
+        *fuel = fuel.saturating_sub(self.add_unsorted_rows(unsorted_rows, pages, context));
+        self.reads.is_empty()
+    }
+
+    /// Starts loading what the next batch of reads needs, with the right rows if it `has_rows` in memory.
+    fn prefetch_reads(&self, pages: &JoinedPages, input: &ScanInput<'_>, has_rows: bool) {
+        let mut probes = KeyProbes::default();
+        for &KeyRead { left_slot, .. } in self.reads.iter().take(BATCH_LENGTH) {
+            pages.left.prefetch_sources(left_slot);
+            probes.add_key(input.arrangement, pages.index_number, pages.left_states[left_slot as usize].key_hash);
+        }
+        if has_rows {
+            probes.prefetch_rows();
+        }
+    }
+
+    /// Returns whether the read has finished.
+    #[inline]
+    fn read_key(
+        &mut self,
+        read: &mut KeyRead,
+        unsorted_rows: &mut UnsortedRows,
+        pages: &JoinedPages,
+        input: &mut ScanInput<'_>,
+        fuel: &mut usize,
+        context: &mut Context<'_>,
+    ) -> Result<bool, Miss> {
+        let (definition, hasher, left_slot) = (&*pages.definition, context.hasher, read.left_slot);
+        let key = pages.compute_left_key(left_slot, context);
+        let key = HashedKey { bytes: &key, hash: pages.left_states[left_slot as usize].key_hash };
+        let (start, row_count) =
+            read.progress.as_ref().map_or((&self.start, self.row_count), |it| (&it.start, it.row_count));
+        let demand = definition.create_demand(pages.index_number, key, row_count);
+        let has_all_rows = input.arrangement.require_position(demand, start, hasher)?.end.is_none();
+        if has_all_rows
+            && read.progress.is_none()
+            && input.arrangement.is_key_small(pages.index_number, key.hash as u32)
         {
-            let key = pages.compute_left_key(left_slot, context);
-            let demand = definition.create_demand(pages.index_number, &key, row_count);
-            let read = RangeRead { demand, cursor: input.cursor, start: &mut start };
-            let outcome = input.arrangement.read_range(read, hasher, fuel, &mut |position, row| {
-                if self.is_beyond_end(position) {
-                    return ControlFlow::Break(());
+            *fuel = fuel.saturating_sub(self.collect_rows(demand, left_slot, unsorted_rows, pages, input, context));
+            return Ok(true);
+        }
+        let create_progress = || Box::new(KeyProgress { start: self.start.clone(), row_count });
+        let KeyProgress { start, row_count } = &mut **read.progress.get_or_insert_with(create_progress);
+        let range = RangeRead { demand, cursor: input.cursor, start };
+        let outcome = input.arrangement.read_range(range, hasher, fuel, &mut |position, row| {
+            if self.is_beyond_end(position) {
+                return ControlFlow::Break(());
+            }
+            if definition.index.key.has_key(row, key.bytes, &mut context.buffers.bytes)
+                && definition.filter_row(self.binding, row, context).is_some()
+            {
+                self.add_match(SortPosition::from_slice(position), row, left_slot);
+            }
+            *row_count = row_count.saturating_add(1);
+            ControlFlow::Continue(definition.estimate_work(self.binding, row, context))
+        });
+        let is_finished = outcome.is_finished() || self.is_beyond_end(start);
+        if outcome == ReadOutcome::Blocked && !is_finished { Err(Miss::Requested) } else { Ok(is_finished) }
+    }
+
+    /// Adds the rows of a small key to `unsorted_rows`, and returns the work that it did.
+    #[inline]
+    fn collect_rows(
+        &self,
+        KeyDemand { index_number, key, .. }: KeyDemand<'_>,
+        left_slot: Slot,
+        UnsortedRows { rows, prefixes }: &mut UnsortedRows,
+        pages: &JoinedPages,
+        input: &mut ScanInput<'_>,
+        Context { buffers, hasher, .. }: &mut Context<'_>,
+    ) -> usize {
+        let (index, buffer, mut row_count) = (&*pages.definition.index, &mut buffers.bytes, 0);
+        input.arrangement.visit_rows(index_number, key.hash as u32, input.cursor, hasher, |row| {
+            row_count += 1;
+            if !row.is_narrow() && index.key.has_key(row, key.bytes, buffer) {
+                let source = Some(row.clone());
+                buffer.clear();
+                index.get_order().append_sort_key(buffer, slice::from_ref(&source));
+                // The zeros in place of the row id make the prefix a lower bound.
+                prefixes.push(Reverse(compute_point(buffer) & !INDEX_MASK | rows.len() as u128));
+                rows.extend(source.map(|row| (row, left_slot)));
+            }
+        });
+        row_count
+    }
+
+    /// Returns the work that it did beyond that of `collect_rows`.
+    fn add_unsorted_rows(
+        &mut self,
+        unsorted_rows: UnsortedRows,
+        pages: &JoinedPages,
+        context: &mut Context<'_>,
+    ) -> usize {
+        let (definition, mut prefixes, mut work) = (&*pages.definition, BinaryHeap::from(unsorted_rows.prefixes), 0);
+        while let Some(Reverse(prefix)) = prefixes.pop()
+            && self.end.as_ref().is_none_or(|end| prefix & !INDEX_MASK <= compute_point(end))
+        {
+            let (row, left_slot) = &unsorted_rows.rows[(prefix & INDEX_MASK) as usize];
+            let position = definition.index.compute_position(row, context.hasher, &mut context.buffers.bytes);
+            if position >= self.start && !self.is_beyond_end(&position) {
+                work += definition.estimate_work(self.binding, row, context);
+                if definition.filter_row(self.binding, row, context).is_some() {
+                    self.add_match(position, row, *left_slot);
                 }
-                if definition.index.key.has_key(row, &key, &mut context.buffers.bytes)
-                    && definition.filter_row(self.binding, row, context).is_some()
-                {
-                    self.add_match(position, row, left_slot);
-                }
-                row_count = row_count.saturating_add(1);
-                ControlFlow::Continue(definition.estimate_work(self.binding, row, context))
-            });
-            if outcome.is_finished() || self.is_beyond_end(&start) {
-                *fuel = fuel.saturating_sub(1);
-            } else {
-                self.reads.insert(index, KeyRead { left_slot, start, row_count });
-                index += 1;
             }
         }
-        self.reads.is_empty()
+        work
     }
 
     fn is_beyond_end(&self, position: &[u8]) -> bool {
         self.end.as_ref().is_some_and(|end| position >= &end[..])
     }
 
-    fn add_match(&mut self, position: &[u8], row: &StoredRow, left_slot: Slot) {
+    fn add_match(&mut self, position: SortPosition, row: &StoredRow, left_slot: Slot) {
         let id = RowId::from_be_bytes(*position.last_chunk().expect("a position ends with an id"));
         let create_candidate = || Candidate { id, row: row.clone(), left_slots: SmallVec::new() };
-        self.candidates
-            .entry(SortPosition::from_slice(position))
-            .or_insert_with(create_candidate)
-            .left_slots
-            .push(left_slot);
+        self.candidates.entry(position).or_insert_with(create_candidate).left_slots.push(left_slot);
         self.match_count += 1;
         if let Some(last) = self.candidates.last_entry()
             && self.match_count - last.get().left_slots.len() >= self.match_count_max

@@ -65,7 +65,8 @@ impl SharedRead<'_, '_> {
         let Some(mut start) = self.readers[0].page.boundary.clone() else { return true };
         // A filter that has rejected many rows so far doubles the length of each request.
         let row_counts = self.readers.iter().map(|reader| reader.page.count_missing_rows().max(reader.page.read_work));
-        let demand = self.definition.create_demand(self.index_number, &key, row_counts.max().unwrap_or(0));
+        let demand =
+            self.definition.create_demand(self.index_number, hasher.hash_key(&key), row_counts.max().unwrap_or(0));
         let (mut loaded_range, mut load_work) = (None, 0);
         let is_sparse = self.start_sparse_read(&start);
         if is_sparse {
