@@ -25,7 +25,6 @@ static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 const UNFINISHED_VIEW_COUNT_MAX: usize = 512;
 const RESPONSES_PER_STEP: usize = 16;
-static NOCLOCK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("NOCLOCK").is_some()); // TEMP
 const STEP_FUEL: usize = 16_384;
 
 #[derive(Default)]
@@ -42,9 +41,6 @@ struct Measurement {
 }
 
 fn add_cpu_time(total: &mut Duration, run: impl FnOnce()) {
-    if *NOCLOCK {
-        return run();
-    } // TEMP
     let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let start = read_clock();
     run();
