@@ -9,6 +9,7 @@
 mod json;
 mod merge;
 mod reader;
+mod short_text;
 #[cfg(test)]
 mod tests;
 mod writer;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use livejoin_data::{Datum, append_json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::short_text::{SHORT_TEXT_BYTES_MAX, append_short_frame};
 use super::{ChangeBody, RowKey, Value, operation_kind, value_kind};
 
 /// A writer keeps a buffer up to this size for its next change, and gives a larger one to the finished change.
@@ -184,6 +185,9 @@ impl ChangeWriter {
             return false;
         }
         self.compressed_text.clear();
+        if self.text.len() <= SHORT_TEXT_BYTES_MAX {
+            return append_short_frame(&mut self.compressed_text, &self.text);
+        }
         self.compressed_text.reserve(zstd::zstd_safe::compress_bound(self.text.len()));
         let outcome = COMPRESSOR.with_borrow_mut(|it| it.compress_to_buffer(&self.text, &mut self.compressed_text));
         outcome.expect("the buffer holds any frame") < self.text.len()
