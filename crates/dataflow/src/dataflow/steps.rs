@@ -60,11 +60,15 @@ impl Dataflow {
             self.scheduler.set_ready(instance);
         }
         self.inputs.update_indexes(&mut self.resources, fuel);
-        self.scheduler.has_ready(Class::Served)
-            || self.scheduler.has_ready(Class::Standby)
+        self.has_woken_instances()
             || self.scheduler.has_yielded()
             || self.inputs.has_background_work()
             || !self.discarded_circuits.is_empty()
+    }
+
+    /// Returns whether the next step has work other than the tenants' long work and the background work.
+    pub fn has_woken_instances(&self) -> bool {
+        self.scheduler.has_ready(Class::Served) || self.scheduler.has_ready(Class::Standby)
     }
 
     /// Lets an instance whose next record is at or below `version` apply several records as one.

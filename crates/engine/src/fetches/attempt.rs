@@ -120,6 +120,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
         let view = view.map_or_else(|| self.create_view(plan), Ok)?;
         let FetchContext { environment, reader, replica, gateways, .. } = &*self.context;
         if !replica.views.is_view_hydrated(view) {
+            self.table.get_fetch_mut(self.id).hydration_awaited_at = Some(environment.get_time());
             return Err(MissingView::Blocked(Blocker::Hydration(view)));
         }
         if !gateways.has_room(*environment, subscriber.link, false) {

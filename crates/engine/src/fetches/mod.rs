@@ -16,6 +16,7 @@ mod confirmation;
 mod memory_gate;
 mod queue;
 mod resume;
+mod standby_gate;
 mod state;
 mod table;
 
@@ -35,6 +36,7 @@ use self::attempt::{Attempt, Turn};
 use self::confirmation::HeadConfirmation;
 use self::memory_gate::MemoryGate;
 use self::queue::{FETCH_BACKLOG_COUNT_MIN, FetchQueue};
+use self::standby_gate::StandbyGate;
 pub(crate) use self::state::FetchId;
 use self::state::{Blocker, PendingFetch, get_fetch_priority};
 use self::table::{FetchTable, Waiter};
@@ -51,8 +53,6 @@ const ATTEMPT_COUNT_MAX: usize = 32;
 
 /// The fetches in progress: enough to keep the disk busy.
 const SLOT_COUNT: usize = 128;
-/// Standbys leave the other slots free for the fetches that arrive next.
-const STANDBY_SLOT_COUNT: usize = SLOT_COUNT / 2;
 
 /// See [`Fetches::has_room`].
 const LARGE_PARAMETER_BYTES_MIN: usize = 4 << 10;
@@ -62,6 +62,7 @@ pub(crate) struct Fetches {
     pub memory_gate: MemoryGate,
     table: FetchTable,
     confirmation: HeadConfirmation,
+    standby_gate: StandbyGate,
 }
 
 /// The parts of the engine that answering a fetch uses.
@@ -130,6 +131,7 @@ impl Fetches {
 
     /// Advances a bounded number of fetches. Returns whether that may have left work that `get_deadline` does not see.
     pub fn poll(&mut self, context: &mut FetchContext<'_>) -> bool {
+        self.standby_gate.record_poll();
         self.apply_events(context);
         let has_past_work = self.poll_past_results(context);
         let mut attempt_count = self.serve_encoder(context);
@@ -204,8 +206,19 @@ impl Fetches {
             .iter_unblocked_fetches(|waiter| is_threshold_reached(context, waiter, self.table.get_fetch(waiter.fetch)))
     }
 
-    fn advance_fetch(&mut self, context: &mut FetchContext<'_>, id: FetchId, turn: Turn) {
-        Attempt::new(&mut self.table, &mut self.memory_gate, &self.confirmation, context, id, turn).advance_fetch();
+    /// Returns whether the engine has reached the fetch's version, without which the attempt does no work.
+    fn advance_fetch(&mut self, context: &mut FetchContext<'_>, id: FetchId, turn: Turn) -> bool {
+        let fetch = self.table.get_fetch_mut(id);
+        if let Some(time) = fetch.hydration_awaited_at.take() {
+            self.standby_gate.record_hydration(context.environment.get_time() - time);
+        }
+        if !fetch.request.is_standby {
+            self.standby_gate.record_served_attempt();
+        }
+        let attempt = Attempt::new(&mut self.table, &mut self.memory_gate, &self.confirmation, context, id, turn);
+        let can_start = attempt.can_start();
+        attempt.advance_fetch();
+        can_start
     }
 
     /// Encodes one slice of a large result, or starts the next one. Like each `serve_*`, returns the number of attempts.
@@ -258,7 +271,7 @@ impl Fetches {
 
     fn continue_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
         let ids = self.table.run_queued_fetches(|queue| queue.pop_started_fetches(ATTEMPT_COUNT_MAX));
-        ids.iter().for_each(|id| self.advance_fetch(context, *id, Turn::Admission));
+        ids.iter().for_each(|id| _ = self.advance_fetch(context, *id, Turn::Admission));
         ids.len()
     }
 
@@ -268,26 +281,28 @@ impl Fetches {
         if queue.get_new_count() > 0 {
             return Some(SLOT_COUNT);
         }
-        (queue.has_new_standbys() && load_level == LoadLevel::Current).then_some(STANDBY_SLOT_COUNT)
+        (queue.has_new_standbys() && load_level == LoadLevel::Current).then(|| self.standby_gate.get_slot_count())
     }
 
     fn start_fetches(&mut self, context: &mut FetchContext<'_>) -> usize {
         let Some(slot_count) = self.get_slot_count(context.replica.load_level) else { return 0 };
+        let is_standby_turn = self.table.get_queue().get_new_count() == 0;
+        let attempt_count_max = match is_standby_turn {
+            true => self.standby_gate.get_start_count_max(context.replica.dataflow.has_woken_instances()),
+            false => ATTEMPT_COUNT_MAX,
+        };
         let free_slot_count = self.table.count_free_slots(slot_count, context.environment.get_time());
-        let start_count_max = free_slot_count.min(ATTEMPT_COUNT_MAX);
+        let start_count_max = free_slot_count.min(attempt_count_max);
+        let has_candidates =
+            |queue: &FetchQueue| if is_standby_turn { queue.has_new_standbys() } else { queue.get_new_count() > 0 };
         let mut start_count = 0;
-        while start_count < start_count_max && self.get_slot_count(context.replica.load_level) == Some(slot_count) {
-            for id in self.table.run_queued_fetches(FetchQueue::pop_new_fetches) {
-                let attempt = Attempt::new(
-                    &mut self.table,
-                    &mut self.memory_gate,
-                    &self.confirmation,
-                    context,
-                    id,
-                    Turn::Admission,
-                );
-                start_count += usize::from(attempt.can_start());
-                attempt.advance_fetch();
+        while start_count < start_count_max && has_candidates(self.table.get_queue()) {
+            let ids = self.table.run_queued_fetches(|queue| match is_standby_turn {
+                true => queue.pop_new_standbys(start_count_max - start_count),
+                false => queue.pop_new_fetches(),
+            });
+            for id in ids {
+                start_count += usize::from(self.advance_fetch(context, id, Turn::Admission));
             }
         }
         start_count

@@ -72,31 +72,33 @@ impl FetchQueue {
         let mut fetches = std::mem::take(&mut self.in_progress_fetches);
         let count_max = fetches.len() + overdue_count_max;
         while fetches.len() < count_max && !self.overdue_fetches.is_empty() {
-            fetches.append(&mut pop_turn(&mut self.overdue_fetches));
+            fetches.append(&mut pop_turn(&mut self.overdue_fetches, TURN_FETCH_COUNT_MAX));
         }
         fetches
     }
 
-    /// Returns a few fetches of one tenant that have not started, if any.
+    /// Returns a few fetches of one tenant that have not started, if any, and no standby.
     pub fn pop_new_fetches(&mut self) -> Vec<FetchId> {
-        if self.get_new_count() == 0 {
-            return pop_turn(&mut self.standbys);
-        }
         let is_deferred_turn = self.overtaking_count >= OVERTAKING_COUNT_MAX || self.ordinary_fetches.is_empty();
         if is_deferred_turn && !self.deferred_first_results.is_empty() {
             self.overtaking_count = 0;
-            return pop_turn(&mut self.deferred_first_results);
+            return pop_turn(&mut self.deferred_first_results, TURN_FETCH_COUNT_MAX);
         }
-        let fetches = pop_turn(&mut self.ordinary_fetches);
+        let fetches = pop_turn(&mut self.ordinary_fetches, TURN_FETCH_COUNT_MAX);
         self.overtaking_count += fetches.len();
         fetches
     }
+
+    /// Returns up to `count_max` standbys of one tenant that have not started. `count_max` must be positive.
+    pub fn pop_new_standbys(&mut self, count_max: usize) -> Vec<FetchId> {
+        pop_turn(&mut self.standbys, count_max)
+    }
 }
 
-/// Returns a few fetches of the tenant whose turn it is.
-fn pop_turn(queue: &mut FairQueue<FetchId>) -> Vec<FetchId> {
+/// Returns up to `count_max` fetches of the tenant whose turn it is.
+fn pop_turn(queue: &mut FairQueue<FetchId>, count_max: usize) -> Vec<FetchId> {
     let Some(turn) = queue.start_turn() else { return Vec::new() };
-    let fetches: Vec<_> = std::iter::from_fn(|| queue.pop_item(&turn)).take(TURN_FETCH_COUNT_MAX).collect();
+    let fetches: Vec<_> = std::iter::from_fn(|| queue.pop_item(&turn)).take(count_max).collect();
     queue.finish_turn(turn, fetches.len());
     fetches
 }
@@ -118,6 +120,7 @@ mod tests {
         let kinds = Vec::from_iter((0..3000).flat_map(|_| queue.pop_new_fetches()).map(|id| id.0 / 1000));
         let first_result_count = kinds[..1000].iter().filter(|kind| **kind == 2).count();
         assert_eq!(first_result_count, 1000 / (OVERTAKING_COUNT_MAX + 1));
-        assert_eq!(kinds[2000..], [0; 1000]);
+        assert!(kinds.len() == 2000 && !kinds.contains(&0));
+        assert_eq!((0..1000).flat_map(|_| queue.pop_new_standbys(1)).filter(|id| id.0 < 1000).count(), 1000);
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct PendingFetch {
     pub received_at: Instant,
     /// When the engine began to work on it, which it does only once it has reached the fetch's version.
     pub(super) started_at: Option<Instant>,
+    /// When its last attempt found its view without a result.
+    pub(super) hydration_awaited_at: Option<Instant>,
     pub(super) resume_progress: ResumeProgress,
 }
 
@@ -40,6 +42,7 @@ impl PendingFetch {
             request,
             received_at,
             started_at: None,
+            hydration_awaited_at: None,
             resume_progress: ResumeProgress::default(),
         }
     }
