@@ -1,7 +1,7 @@
 //! Encodes a delta for clients, once for all of a view's subscriptions.
 
 use livejoin_dataflow::Delta;
-use livejoin_protocol::change::{ChangeWriter, ResultChange};
+use livejoin_protocol::change::{ChangeWriter, Compression, ResultChange};
 use livejoin_protocol::view::Handle;
 use livejoin_sql::Query;
 
@@ -44,10 +44,9 @@ impl ChangeEncoder {
         Handle { log_tag: self.log_tag, query_tag: self.query_tag, checksum }
     }
 
-    /// A standby's change is sent only after a promotion, so it is not worth compressing.
-    pub fn encode_change(&mut self, delta: &Delta, is_standby: bool) -> ResultChange {
+    pub fn encode_change(&mut self, delta: &Delta, compression: Compression) -> ResultChange {
         append_operations(&mut self.writer, delta, self.column_count);
-        let body = if is_standby { self.writer.finish_uncompressed_body() } else { self.writer.finish_body() };
+        let body = self.writer.finish_body_with(compression);
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 

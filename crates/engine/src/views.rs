@@ -7,6 +7,7 @@ use livejoin_cluster::Priority;
 use livejoin_data::PartitionId;
 use livejoin_dataflow::{Delta, PlanId, ViewError, ViewId};
 use livejoin_progress::Version;
+use livejoin_protocol::change::Compression;
 use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
 use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
@@ -73,8 +74,8 @@ impl QueryState {
 }
 
 impl QueryState {
-    pub fn encode_change(&mut self, delta: &Delta, is_standby: bool) -> ResultChange {
-        let change = self.encoder.encode_change(delta, is_standby);
+    pub fn encode_change(&mut self, delta: &Delta, compression: Compression) -> ResultChange {
+        let change = self.encoder.encode_change(delta, compression);
         self.count_rows(delta);
         self.encoded_bytes += change.body.get_operations().len() as u64;
         change
@@ -284,7 +285,9 @@ impl Views {
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
-            None => state.encode_change(delta, view.is_standby),
+            // A standby's change is sent only after a promotion, so it is not worth compressing.
+            None if view.is_standby => state.encode_change(delta, Compression::None),
+            None => state.encode_change(delta, Compression::Default),
         };
         state.delta_count += 1;
         let mut sent_bytes = 0;

@@ -3,6 +3,7 @@
 use livejoin_cluster::Priority;
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::{Frontiers, Version};
+use livejoin_protocol::change::Compression;
 use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 
 use super::answer::{Answer, SlicedAnswer, send_answer};
@@ -15,6 +16,9 @@ use super::{FetchContext, refuse_fetch};
 use crate::past_results::PastRequest;
 use crate::recent_events::DeltaMerge;
 use crate::views::{SubscriberState, end_subscription};
+
+/// From this many unanswered fetches on, which is more than a few tabs have, the engine's thread is what they wait for.
+const FAST_COMPRESSION_FETCH_COUNT_MIN: usize = 16;
 
 /// The resource for which a fetch has just had its turn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -296,7 +300,11 @@ impl<'a, 'context> Attempt<'a, 'context> {
     }
 
     fn send_delta(&mut self, current: CurrentView, kind: FetchKind, delta: &Delta) {
-        let change = self.context.replica.views.get_query(current.plan.fingerprint).encode_change(delta, false);
+        // The result of any other turn has waited for its link, or is large, so its bytes matter more.
+        let is_time_scarce =
+            self.turn == Turn::Admission && self.table.get_served_count() >= FAST_COMPRESSION_FETCH_COUNT_MIN;
+        let compression = if is_time_scarce { Compression::Fast } else { Compression::Default };
+        let change = self.context.replica.views.get_query(current.plan.fingerprint).encode_change(delta, compression);
         self.send_change(current, kind, change);
     }
 

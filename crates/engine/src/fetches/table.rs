@@ -57,6 +57,8 @@ pub(super) struct FetchTable {
     entries: FxHashMap<FetchId, Box<Entry>>,
     /// The sum over `entries`.
     parameter_bytes: usize,
+    /// The entries that are no standbys.
+    served_count: usize,
     queue: FetchQueue,
     waiters: BTreeSet<Waiter>,
     /// The resumes among the waiters of `Blocker::LogFrontier`, by their time of arrival.
@@ -73,6 +75,11 @@ pub(super) struct FetchTable {
 impl FetchTable {
     pub fn get_count(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Returns the number of first results and resumes.
+    pub fn get_served_count(&self) -> usize {
+        self.served_count
     }
 
     pub fn get_parameter_bytes(&self) -> usize {
@@ -93,6 +100,7 @@ impl FetchTable {
 
     pub fn insert_fetch(&mut self, fetch: PendingFetch) {
         self.parameter_bytes += fetch.request.parameters.len();
+        self.served_count += usize::from(!fetch.request.is_standby);
         self.queue.push_fetch(&fetch, fetch.received_at);
         self.entries.insert(fetch.id, Box::new(Entry { fetch, state: FetchState::Queued }));
     }
@@ -100,7 +108,10 @@ impl FetchTable {
     /// Removes a fetch in any state, if it exists.
     pub fn remove_fetch(&mut self, id: FetchId) {
         self.become_running(id);
-        self.parameter_bytes -= self.entries.remove(&id).map_or(0, |entry| entry.fetch.request.parameters.len());
+        if let Some(entry) = self.entries.remove(&id) {
+            self.parameter_bytes -= entry.fetch.request.parameters.len();
+            self.served_count -= usize::from(!entry.fetch.request.is_standby);
+        }
     }
 
     fn get_entry_mut(&mut self, id: FetchId) -> &mut Entry {

@@ -22,7 +22,7 @@ pub(crate) use reader::ByteReader;
 pub use reader::{DecodeError, OperationReader};
 use serde::{Deserialize, Serialize};
 pub(crate) use writer::append_number;
-pub use writer::{ChangeWriter, EncodableValue};
+pub use writer::{ChangeWriter, Compression, EncodableValue};
 
 use crate::view::Handle;
 

@@ -152,6 +152,25 @@ fn keep_every_value_of_a_result_with_several_compressed_blocks() {
     assert!(change.body.get_expanded_bytes() > json.len());
 }
 
+/// The titles have no repetitions, so only a Huffman code shortens them.
+#[test]
+fn shorten_text_and_keep_its_values_with_each_compression() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let titles = Vec::from_iter((0..80).map(|_| String::from_iter((0..100).map(|_| random.random_range('a'..='p')))));
+    let [plain_bytes, fast_bytes, default_bytes] =
+        [Compression::None, Compression::Fast, Compression::Default].map(|compression| {
+            let mut writer = ChangeWriter::default();
+            for (index, title) in (0..).zip(&titles) {
+                writer.append_insert(&[index; 12], index.into(), 1, [Value::String(title.as_bytes())].into_iter());
+            }
+            let (change, mut json) = (create_change(writer.finish_body_with(compression)), Vec::new());
+            append_json_rows(&mut json, [&change].into_iter()).unwrap();
+            assert_eq!(serde_json::from_slice::<Vec<Vec<String>>>(&json).unwrap().concat(), titles);
+            change.body.get_size_bytes()
+        });
+    assert!(fast_bytes.max(default_bytes) < plain_bytes * 2 / 3, "{plain_bytes}, {fast_bytes}, {default_bytes}");
+}
+
 #[test]
 fn decode_a_mutated_change_without_a_panic() {
     let (random, writer) = (&mut StdRng::seed_from_u64(0), &mut ChangeWriter::default());

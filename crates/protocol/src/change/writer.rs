@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use livejoin_data::{Datum, append_json};
 use xxhash_rust::xxh3::xxh3_64;
+use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 use super::short_text::{SHORT_TEXT_BYTES_MAX, append_short_frame};
 use super::{ChangeBody, RowKey, Value, operation_kind, value_kind};
@@ -31,6 +32,31 @@ thread_local! {
     /// Only its memory is reused: each frame is independent.
     static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
         RefCell::new(zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    static FAST_COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> = RefCell::new(create_fast_compressor());
+}
+
+/// How much time a writer spends on the size of its text. Every reader accepts each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    None,
+    /// Takes a third of the time of `Default`, and gives 15 to 30% more bytes (journal/opening-tabs.md).
+    Fast,
+    Default,
+}
+
+/// Searches only for long repetitions, and leaves the others to the Huffman code, which a negative level would omit.
+fn create_fast_compressor() -> zstd::bulk::Compressor<'static> {
+    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
+    for parameter in [
+        CParameter::MinMatch(7),
+        CParameter::HashLog(10),
+        // The distance between the positions that the search visits.
+        CParameter::TargetLength(8),
+        CParameter::LiteralCompressionMode(ParamSwitch::Enable),
+    ] {
+        compressor.set_parameter(parameter).expect("the parameter is valid");
+    }
+    compressor
 }
 
 pub trait EncodableValue {
@@ -130,17 +156,12 @@ impl ChangeWriter {
 
     /// Returns the operations since the last call as one change.
     pub fn finish_body(&mut self) -> ChangeBody {
-        self.finish_block(true);
-        self.take_body()
+        self.finish_body_with(Compression::Default)
     }
 
-    /// As `finish_body`, but saves the time to compress the last block. It is for a change that is unlikely to be sent.
-    pub fn finish_uncompressed_body(&mut self) -> ChangeBody {
-        self.finish_block(false);
-        self.take_body()
-    }
-
-    fn take_body(&mut self) -> ChangeBody {
+    /// As `finish_body`, with `compression` for the last block.
+    pub fn finish_body_with(&mut self, compression: Compression) -> ChangeBody {
+        self.finish_block(compression);
         self.encoding.extend_from_slice(self.keys.as_flattened());
         let key_count = self.keys.len() as u32;
         let expanded_bytes = std::mem::take(&mut self.expanded_bytes).try_into().unwrap_or(u32::MAX);
@@ -157,16 +178,16 @@ impl ChangeWriter {
     #[inline]
     fn start_operation(&mut self, kind: u64, index: u32) {
         if self.text.len() + self.operations.len() >= BLOCK_BYTES {
-            self.finish_block(true);
+            self.finish_block(Compression::Default);
         }
         self.expanded_bytes += EXPANDED_ROW_BYTES;
         append_number(&mut self.operations, u64::from(index) << operation_kind::KIND_BITS | kind);
     }
 
-    fn finish_block(&mut self, should_compress: bool) {
+    fn finish_block(&mut self, compression: Compression) {
         // An empty string is a literal too, and its index counts from the block's text.
         if !(self.text.is_empty() && self.strings.is_empty()) {
-            let (kind, text) = match should_compress && self.compress_text() {
+            let (kind, text) = match self.compress_text(compression) {
                 true => (operation_kind::COMPRESSED_TEXT, &self.compressed_text),
                 false => (operation_kind::TEXT, &self.text),
             };
@@ -180,8 +201,8 @@ impl ChangeWriter {
     }
 
     /// Returns whether `compressed_text` is a shorter form of `text`.
-    fn compress_text(&mut self) -> bool {
-        if !COMPRESSED_BYTES.contains(&self.text.len()) {
+    fn compress_text(&mut self, compression: Compression) -> bool {
+        if compression == Compression::None || !COMPRESSED_BYTES.contains(&self.text.len()) {
             return false;
         }
         self.compressed_text.clear();
@@ -189,7 +210,8 @@ impl ChangeWriter {
             return append_short_frame(&mut self.compressed_text, &self.text);
         }
         self.compressed_text.reserve(zstd::zstd_safe::compress_bound(self.text.len()));
-        let outcome = COMPRESSOR.with_borrow_mut(|it| it.compress_to_buffer(&self.text, &mut self.compressed_text));
+        let compressor = if compression == Compression::Fast { &FAST_COMPRESSOR } else { &COMPRESSOR };
+        let outcome = compressor.with_borrow_mut(|it| it.compress_to_buffer(&self.text, &mut self.compressed_text));
         outcome.expect("the buffer holds any frame") < self.text.len()
     }
 
