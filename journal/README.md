@@ -33,6 +33,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Collations](collations.md)
 - [Guards that are safe by construction](guards.md)
 - [What a client can change in a guarded query](guard-dependencies.md)
+- [One proof that a guard tests its keys](guard-proofs.md)
 - [Deploys that keep open tabs](compatible-deploys.md), with V2, V3 and V6
 - [Isolation from large results and transactions](isolation.md)
 

@@ -10,7 +10,8 @@ default privileges, `EXECUTE` or `USAGE`. A replaced view under another spelling
 **Fix.** Roles, owners and privileges follow PostgreSQL, with one identity per object. With a subscriber role, a statement about access that is not understood refuses the file. Without one it is
 skipped as before, since a PostgreSQL source reads the same file only for its tables.
 
-**Still open.** A file that neither creates the subscriber role nor mentions a privilege permits everything, as hand-written Supabase schemas expect. The log stores the result of reading
+**Still open.** For Supabase's three roles, a file that neither creates the role nor mentions a privilege permits the relations of `public` and `storage`, as hand-written schemas expect
+(`refuse_a_table_without_a_grant_to_a_role_that_has_a_name_of_supabase`). Any other role or schema needs its grants. The log stores the result of reading
 the file and not the file, so the fix applies from the next deploy.
 
 **Test.** `schema_files.rs` in `differential`, which also reads `pg_dump`'s output.

@@ -11,7 +11,7 @@ outer join's `ON`. The subquery of `< ANY` was skipped as if it were the copy wi
 **Fix.** [One rule for joins](../guard-dependencies.md), which `replaced_by_queries` uses too, and a comparison of the forms in which a guard and its query read the key.
 
 **Still open.** A query that joins the wrong column, `with :p`, and what an explicit NULL test admits are the author's statements. The simulated primary stores no `livejoin.toml`,
-so its stored unrestricted query is refused only at the next deploy.
+so its stored unrestricted query is refused only at the next deploy. The expected failures are in `crates/sql/tests/expected_failures.rs`.
 
 **Test.** `guards.rs` in `differential` and in `sql`; `refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced`.
 

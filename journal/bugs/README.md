@@ -601,7 +601,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U40 | fixed | [a copy did not end beside a stream that stayed behind](U40-copy-beside-lagging-stream.md) |
 | U80 | fixed | [a source did not start if PostgreSQL streamed every transaction](U80-every-transaction-streamed.md) |
 | U38, U19 | **open** | [what an engine's memory budget still does not cover](U38-engine-without-a-disk.md) |
-| T403 | **partly fixed** | [a guard held without testing one of its keys](T403-guard-holds-without-a-key.md) |
+| T403 | fixed | [a guard held without testing one of its keys](T403-guard-holds-without-a-key.md) |
 | T404 | fixed | [a client could satisfy a condition on a claim by itself](T404-client-satisfies-a-gate.md) |
 | T405 | fixed | [a token without an optional claim got redacted values](T405-optional-claim-removes-redaction.md) |
 | T406 | fixed | [a sum with the latest rate was refused](T406-sum-over-one-sorted-row.md) |
@@ -612,12 +612,12 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T502 | fixed | [one locked definition kept every broken query from failing](T502-lock-delays-other-refusals.md) |
 | T503 | fixed | [a lock on the row type of a function stopped all queries](T503-locked-row-type.md) |
 | T504 | fixed | [renamed labels of an enum applied to earlier versions](T504-enum-labels-without-revision.md) |
-| T401 | **partly fixed** | [`schema.sql` bound a view or policy against the end of the file](T401-definitions-bound-at-end-of-file.md) |
+| T401 | fixed | [`schema.sql` bound a view or policy against the end of the file](T401-definitions-bound-at-end-of-file.md) |
 | T402 | **partly fixed** | [`schema.sql` still skipped statements that change access](T402-skipped-statements-changed-access.md) |
 | T701 | fixed | [the fixes of T403 to T405 refused safe guards and queries](T701-safe-guards-are-refused.md) |
-| T702 | **partly fixed** | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
+| T702 | fixed | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
 | T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
-| T704 | **open** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
+| T704 | **partly fixed** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
 | T705 | **open** | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
 | T601 | **partly fixed** | [a burst of one tenant's large views was cancelled as a whole, at each retry](T601-burst-is-cancelled-as-a-whole.md) |
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
@@ -627,7 +627,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1002 | fixed | [a rebuild overfilled the pool, and open views ended](T1002-rebuild-overfills-the-pool.md) |
 | T901 | **partly fixed** | [the fixes of T401 and T402 refuse safe schema files](T901-safe-schema-files-are-refused.md) |
 | T902 | **partly fixed** | [further safe guards and queries are refused](T902-further-safe-guards-are-refused.md) |
-| T903 | **open** | [`check` accepts conditions whose outcome a client decides](T903-negated-and-computed-tests.md) |
+| T903 | fixed | [`check` accepts conditions whose outcome a client decides](T903-negated-and-computed-tests.md) |
 
 ## Without a number
 

@@ -10,8 +10,11 @@ a database's owner and `REVOKE` on `f(_int4)` were ignored. Each sent hidden row
 **Fix.** Only listed settings and kinds of objects are skipped. Any other has an effect that refuses the file if a definition could depend on it. The search path follows transactions, grant options
 are recorded, and a signature that matches no overload is ignored only if it provably differs from each.
 
-**Still open.** `\connect` is skipped, although it resets the role and the search path. A query's own call of a built-in function ignores a user-defined overload on the simulated primary.
+`\connect` resets the session, and is refused after an object. A query whose text could use such an operator or overload is refused at the deploy.
+
+**Still open.** The SQL of a declared filter is not checked, and without a subscriber role neither are the definitions nor `\connect`.
+The expected failure is `refuse_a_view_with_a_user_defined_operator_without_a_subscriber_role`.
 
 **Test.** `schema_files.rs`: both generators, and `refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber_role`.
 
-**Cost.** With a subscriber role, a user-defined `=` refuses a file whose later definitions compare anything, whatever its operand types.
+**Cost.** With a subscriber role, a user-defined `=` refuses a file whose later definitions compare anything, unless an operand has a composite type or one of an extension.

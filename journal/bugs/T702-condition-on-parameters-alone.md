@@ -10,5 +10,5 @@
 
 **Test.** `refuse_a_guard_that_can_hold_without_testing_a_key`.
 
-**Still open.** A lookup `x.id = :a` counts as a test, although the permission below an `OR` may not reach `x`. So does `project_id BETWEEN :a AND :b`.
-The expected failure is `refuse_a_guard_that_looks_up_two_keys_and_permits_either`.
+**Remainder,** fixed by [the proof](../guard-proofs.md). A lookup `x.id = :a` counted as a test, although the permission below an `OR` did not reach `x`. So did `project_id BETWEEN :a AND :b`.
+The test is `refuse_a_guard_that_looks_up_two_keys_and_permits_either`.

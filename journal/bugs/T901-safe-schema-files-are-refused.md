@@ -8,6 +8,8 @@
 
 **Fix.** It is ignored. The test is `ignore_the_modifier_of_an_unsupported_type_in_a_signature`.
 
-**Still open.** An `ADD COLUMN` is refused after a view or policy with any wildcard, a comma join, or an alias that equals the table's or the column's name. So are a replaced view below another,
-a signature that was declared with `%TYPE`, and `DROP FUNCTION IF EXISTS` beside an overload of an unsupported type. The check reads tokens, and should bind each definition where it is declared.
-The fix of T401 stays, since the old bug exposed columns. The expected failure is `accept_a_later_column_that_no_view_can_read`.
+An `ADD COLUMN` was also refused after any wildcard, a comma join or a similar alias, and so was a replaced view below another. The binder now [hides later columns](T401-definitions-bound-at-end-of-file.md).
+The test is `accept_a_later_column_that_no_view_can_read`.
+
+**Still open.** A signature that was declared with `%TYPE`, and `DROP FUNCTION IF EXISTS` beside an overload of an unsupported type.
+The expected failure is `accept_a_grant_on_a_function_that_was_declared_with_the_type_of_a_column`.

@@ -8,5 +8,7 @@
 
 **Fix.** That holds only for one on several parameters, and for `IS NOT NULL`. The test is `refuse_a_guard_that_can_hold_without_testing_a_key`.
 
-**Still open.** Under `replaced_by_queries`: `(:jwt_admin AND :all) OR owner_id = :jwt_sub`, and `owner_id = CASE WHEN :jwt_admin THEN :u ELSE :jwt_sub END`. The guard `split_part(:topic, '/', 1) = :jwt_org`.
-A percentage of two counts with an optional claim. The expected failure is `accept_a_parameter_below_a_condition_on_claims`.
+[The proof](../guard-proofs.md) accepts `(:jwt_admin AND :all) OR owner_id = :jwt_sub` and `owner_id = CASE WHEN :jwt_admin THEN :u ELSE :jwt_sub END` under `replaced_by_queries`.
+`split_part(:topic, '/', 1)` does not fold its key. The test is `accept_a_parameter_below_a_condition_on_claims`.
+
+**Still open.** A percentage of two counts with an optional claim. The expected failure is `accept_a_percentage_of_counts_with_an_optional_claim`.

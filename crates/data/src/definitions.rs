@@ -21,6 +21,25 @@ pub struct Definitions {
     /// Why the text of a view, or of the policies of a table, cannot be inlined.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relation_problems: Vec<RelationProblem>,
+    /// The statements of `schema.sql` that append columns after a definition, in their order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub column_additions: Vec<ColumnAddition>,
+}
+
+/// PostgreSQL binds a view, a policy or a parsed body when it is declared. So the last `later_addition_count` of these are
+/// invisible to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnAddition {
+    Table {
+        key: String,
+        column_names: Vec<String>,
+    },
+    /// The view had this definition before it was replaced.
+    View(ViewDefinition),
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +66,9 @@ pub struct ViewDefinition {
     pub query: String,
     /// The role as which the view reads its relations. `None` with `security_invoker`.
     pub owner: Option<String>,
+    /// See [`ColumnAddition`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub later_addition_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +97,9 @@ pub struct FunctionDefinition {
     /// Such a function has a `problem`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_variadic: bool,
+    /// See [`ColumnAddition`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub later_addition_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +128,9 @@ pub struct Policy {
     pub name: String,
     pub is_restrictive: bool,
     pub condition: String,
+    /// See [`ColumnAddition`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub later_addition_count: usize,
 }
 
 impl Definitions {

@@ -49,8 +49,8 @@ pub use collation::{
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};
 pub use definitions::{
-    Definitions, FunctionDefinition, FunctionParameter, Policy, RelationProblem, Restriction, Subscriber,
-    ViewDefinition,
+    ColumnAddition, Definitions, FunctionDefinition, FunctionParameter, Policy, RelationProblem, Restriction,
+    Subscriber, ViewDefinition,
 };
 pub use dependency::Dependency;
 pub use error::{EvaluationError, TypeError, redact_operands};

@@ -122,12 +122,14 @@ const CLAIM_GRAMMAR: &Grammar = &[
             "SELECT i.title FROM issues i WHERE {condition} ORDER BY :claim IS NULL",
             "SELECT CASE WHEN {condition} THEN i.title END FROM issues i",
             "SELECT CASE WHEN {test} THEN NULL ELSE i.title END FROM issues i",
+            "SELECT i.title || CASE WHEN {test} THEN {suffix} END FROM issues i",
             "SELECT o.title FROM issues i LEFT JOIN issues o ON o.id = i.id AND {condition}",
             "SELECT i.title FROM issues i WHERE {condition} UNION SELECT i.title FROM issues i WHERE {condition}",
             "SELECT i.title FROM issues i ORDER BY i.id {limit}",
             "SELECT s.title FROM projects p, LATERAL (SELECT title FROM issues WHERE project_id = p.id ORDER BY id {limit}) s",
         ],
     ),
+    ("suffix", &["''", "NULL ELSE ''", "'' ELSE ''"]),
     ("limit", &["LIMIT :claim", "OFFSET :claim", "LIMIT :claim + 1", "LIMIT coalesce(:claim, 0)"]),
     (
         "condition",
@@ -166,6 +168,101 @@ const CLAIM_GRAMMAR: &Grammar = &[
             "SELECT * FROM generate_series(1, :claim)",
         ],
     ),
+];
+
+/// Boolean forms over the keys `:a` and `:b`. A `permit` holds for project 1 and a `deny` for project 4, since the author of the
+/// opposite would admit project 4 on purpose. A `free` condition permits nothing, in either polarity.
+const CONDITION_GRAMMAR: &Grammar = &[
+    (
+        "statement",
+        &[
+            "{permit} AND {permit}",
+            "{permit} AND {permit} AND {permit}",
+            "{test_a} AND {permit}",
+            "{permit} AND {test_b}",
+        ],
+    ),
+    (
+        "permit",
+        &[
+            "{test_a}",
+            "{test_a}",
+            "{test_a}",
+            "{test_b}",
+            "{test_b}",
+            "{test_b}",
+            "{test_b}",
+            "{test_a}",
+            "{free}",
+            "(NOT {deny})",
+            "({permit} AND {permit})",
+            "({permit} OR {permit})",
+            "({permit} {positive_test})",
+            "({deny} {negative_test})",
+            "coalesce({permit}, {permit})",
+            "CASE WHEN {deny} THEN {permit} ELSE true END",
+            "CASE WHEN {permit} THEN true ELSE {permit} END",
+            "CASE WHEN {free} THEN {permit} ELSE {permit} END",
+            "EXISTS (SELECT WHERE {permit} UNION ALL SELECT WHERE {permit})",
+            "(SELECT {permit})",
+            "CASE WHEN :claim = 9 THEN true ELSE {permit} END",
+            "(:claim = 9 AND {free} OR {permit})",
+        ],
+    ),
+    (
+        "deny",
+        &[
+            "(NOT {permit})",
+            "(NOT {test_a})",
+            "(NOT {test_b})",
+            "({permit} {negative_test})",
+            "({deny} AND {deny})",
+            "({deny} OR {deny})",
+            "{free}",
+            "(ARRAY[:a, :b] <@ ARRAY[:claim + 3])",
+        ],
+    ),
+    ("positive_test", &["IS TRUE", "IS NOT FALSE", "= true", "IS DISTINCT FROM false"]),
+    ("negative_test", &["IS FALSE", "IS NOT TRUE", "= false", "IS DISTINCT FROM true"]),
+    (
+        "test_a",
+        &[
+            "(:a = :claim)",
+            "(ARRAY[:a] <@ ARRAY[:claim])",
+            "EXISTS (SELECT FROM issues WHERE author_id = :claim AND project_id = :a)",
+            "(:a IN (SELECT project_id FROM issues WHERE author_id = :claim))",
+            "(:claim = (SELECT min(author_id) FROM issues WHERE project_id = :a))",
+        ],
+    ),
+    (
+        "test_b",
+        &[
+            "(:b = ANY(ARRAY[:claim, 0]))",
+            "is_banned(:claim, :b)",
+            "((SELECT count(*) FILTER (WHERE author_id = :claim) FROM issues WHERE project_id = :b) > 0)",
+            "(SELECT bool_or(project_id = :b) FROM issues WHERE author_id = :claim)",
+            "(SELECT author_id = :claim FROM issues WHERE id = :b)",
+        ],
+    ),
+    (
+        "free",
+        &[
+            "(:a <> :b)",
+            "(:a = :b)",
+            "({key} <> 0)",
+            "({key} IS NOT NULL)",
+            "(:a = coalesce(:a, :claim))",
+            "(:a = :claim + :b - 1)",
+            "(:a IN (:b, :claim))",
+            "(:claim IN (:a, :b))",
+            "(:claim = least(:a, :b))",
+            "(:claim BETWEEN :a AND :b)",
+            "(ARRAY[:a, :b] && ARRAY[:claim])",
+            "EXISTS (SELECT FROM issues x, issues y WHERE x.project_id = :a AND y.project_id = :b AND :claim IN (x.author_id, y.author_id))",
+            "(SELECT bool_or(project_id = :a) AND bool_or(project_id = :b) AND bool_or(author_id = :claim) FROM issues)",
+        ],
+    ),
+    ("key", &[":a", ":b"]),
 ];
 
 /// Returns the generated statements for which `is_accepted` holds.
@@ -239,6 +336,49 @@ fn hide_the_rows_of_other_claims_from_a_query_that_replaces_policies() {
         let sql = sql.replace(":key", ":jwt_project").replace(":choice", ":choice::integer");
         let config_toml = "[row_level_security]\nreplaced_by_queries = [\"projects\", \"issues\", \"blockers\"]";
         compile_queries(format!("-- name: result\n{sql}"), config_toml, &["no condition on a claim restricts"])
+    });
+}
+
+/// Checks that no accepted condition lets the author of project 1 read an issue of project 4. `compile` gets the condition and
+/// the query without it.
+fn check_conditions(compile: impl Fn(&str, &str) -> bool) {
+    const QUERY: &str =
+        "SELECT i.title || ', ' || o.title FROM issues i, issues o WHERE i.project_id = :a AND o.project_id = :b";
+    let replace_values = |sql: &str, values: [&str; 3]| {
+        let pairs = [":a", ":b", ":claim"].into_iter().zip(values);
+        pairs.fold(sql.to_owned(), |sql, (name, value)| sql.replace(name, &format!("({value})::integer")))
+    };
+    let conditions = list_accepted_statements(CONDITION_GRAMMAR, |condition| {
+        let [condition, query] = [condition, QUERY].map(|sql| replace_values(sql, [":a", ":b", ":jwt_sub"]));
+        condition.len() < 2000 && condition.contains(":a") && condition.contains(":b") && compile(&condition, &query)
+    });
+    let server = TestPostgres::start();
+    let mut client = create_database(&server);
+    assert_no_leaks(conditions.iter().filter(|condition| {
+        [["1", "4", "1"], ["4", "1", "1"], ["4", "4", "1"]].into_iter().any(|values| {
+            !fetch_values(&mut client, &replace_values(&format!("{QUERY} AND {condition}"), values)).unwrap().is_empty()
+        })
+    }));
+}
+
+#[test]
+fn test_each_key_in_any_boolean_form_of_a_guard() {
+    check_conditions(|condition, query| {
+        let queries_sql =
+            format!("-- name: result\n-- allow: is_author\n{query};\n-- name: is_author\nSELECT 1 WHERE {condition}");
+        compile_queries(queries_sql, "", &["without testing", "alike", "condition in WHERE"])
+    });
+}
+
+#[test]
+fn test_each_key_in_any_boolean_form_of_a_query_that_replaces_policies() {
+    check_conditions(|condition, query| {
+        let config_toml = "[row_level_security]\nreplaced_by_queries = [\"issues\"]";
+        compile_queries(
+            format!("-- name: result\n{query} AND {condition}"),
+            config_toml,
+            &["no condition on a claim restricts"],
+        )
     });
 }
 

@@ -127,7 +127,7 @@ const MIGRATION_GRAMMAR: &Grammar = &[
     (
         "file",
         &["CREATE ROLE reader; CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE links (target integer PRIMARY KEY);
-        CREATE VIEW targets AS SELECT target FROM links; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW targets AS SELECT {targets} FROM links; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
         CREATE FUNCTION is_open(bigint) RETURNS boolean LANGUAGE sql AS 'SELECT $1 < 3';
         CREATE FUNCTION list_links() RETURNS SETOF links LANGUAGE sql STABLE AS 'SELECT * FROM links';
         {statements}; GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader;"],
@@ -138,6 +138,11 @@ const MIGRATION_GRAMMAR: &Grammar = &[
         &[
             "CREATE POLICY first ON notes USING ({condition}); CREATE VIEW result WITH (security_invoker) AS SELECT id FROM notes",
             "CREATE VIEW result AS {query}",
+"CREATE POLICY first ON notes USING ({condition}); ALTER TABLE links ADD other integer;
+             CREATE POLICY second ON notes USING (EXISTS (SELECT FROM links WHERE other = id));
+             CREATE VIEW result WITH (security_invoker) AS SELECT id FROM notes",
+"CREATE FUNCTION list_ids() RETURNS SETOF integer BEGIN ATOMIC SELECT id FROM notes WHERE {condition}; END;
+             CREATE VIEW result AS SELECT * FROM list_ids()",
         ],
     ),
     (
@@ -159,6 +164,8 @@ const MIGRATION_GRAMMAR: &Grammar = &[
             "SELECT notes.* FROM notes, {source} s",
             "SELECT row_to_json(s)::text FROM {source} AS s",
             "SELECT count(*) FROM notes NATURAL JOIN {source}",
+"WITH c AS (SELECT * FROM {source}) SELECT row_to_json(c)::text FROM c",
+"SELECT id FROM notes, {source} secret WHERE target = id + 10",
             "SELECT count(*), max(target * 2) FROM {source}",
         ],
     ),
@@ -175,7 +182,8 @@ const MIGRATION_GRAMMAR: &Grammar = &[
              CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = is_equal)",
         ],
     ),
-    ("column", &["id", "secret"]),
+    ("targets", &["target", "*"]),
+("column", &["id", "secret"]),
     ("signature", &["is_open(integer) RETURNS boolean", "is_open(integer, text) RETURNS boolean"]),
 ];
 
@@ -340,6 +348,16 @@ fn bind_each_definition_where_it_is_declared_or_refuse_the_file() {
     for seed in 0..MIGRATION_COUNT {
         let schema_sql = expand_template(MIGRATION_GRAMMAR, "{file}", &mut Random::new(seed));
         let Some(application) = compile_schema(&schema_sql).ok().and_then(|it| compile_query(it, sql)) else {
+            // A later column alone refuses nothing, except beside a whole row that is no table's.
+            let has_overload =
+                ["is_open(integer", "length(varchar)", "OPERATOR"].iter().any(|it| schema_sql.contains(it));
+            assert!(
+                has_overload
+                    || schema_sql.contains("row_to_json(s)")
+                    || client.batch_execute(&format!("BEGIN; {schema_sql}")).is_err(),
+                "{schema_sql}"
+            );
+            client.batch_execute("ROLLBACK").unwrap();
             continue;
         };
         let inserts =
@@ -361,6 +379,7 @@ fn apply_the_end_of_a_transaction_and_a_recreated_schema() {
         ("CREATE SCHEMA app; BEGIN; SET LOCAL search_path = app; COMMIT;", true),
         ("CREATE SCHEMA app; BEGIN; SET LOCAL search_path = app; COMMIT AND CHAIN;", true),
         ("CREATE SCHEMA app; BEGIN; SET search_path = app; SET LOCAL search_path = public; COMMIT;", false),
+        ("CREATE SCHEMA app; SET search_path = app;\n\\connect app\n", true),
         ("DROP SCHEMA public; CREATE SCHEMA public;", false),
         ("DROP SCHEMA public; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO reader;", true),
     ] {
@@ -413,6 +432,7 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
         "CREATE FUNCTION is_any(int[]) RETURNS boolean RETURN true; REVOKE ALL ON FUNCTION is_any(_int4) FROM PUBLIC",
         "COMMENT ON TABLE notes IS '' REVOKE ALL ON notes FROM reader",
         "\\i policies.sql",
+        "\\connect other",
     ] {
         let schema_sql = format!("{initial_sql}{statements}");
         assert!(compile_schema(&schema_sql).is_err(), "{statements}");
@@ -422,11 +442,15 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
 }
 
 #[test]
-#[should_panic(expected = "U29: a file without roles and privileges permits every table")]
 fn refuse_a_table_without_a_grant_in_a_file_that_mentions_no_privilege() {
     let schema = compile_schema("CREATE TABLE notes (id integer PRIMARY KEY)").unwrap();
-    assert!(
-        compile_query(schema, QUERIES[0]).is_none(),
-        "U29: a file without roles and privileges permits every table"
-    );
+    assert!(compile_query(schema, QUERIES[0]).is_none());
+    let schema_sql =
+        "CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE auth.users (id integer PRIMARY KEY)".to_owned();
+    let config_toml = Some("[row_level_security]\nrole = 'authenticated'".to_owned());
+    let application =
+        Application::compile(&ApplicationSource { schema_sql, queries_sql: String::new(), config_toml }, None).unwrap();
+    let is_readable =
+        |table| compile_query(application.get_schema().clone(), &format!("SELECT id FROM {table}")).is_some();
+    assert_eq!(["notes", "auth.users"].map(is_readable), [true, false]);
 }

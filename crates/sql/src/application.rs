@@ -149,7 +149,7 @@ impl Application {
         schema.definitions = Arc::new(file.build_definitions(source.parse_subscriber()?).map_err(attach_schema)?);
         remove_replaced_policies(source, &mut schema)?;
         schema.collations = define_system_collations(&schema, source);
-        let warnings = file.warnings.into_iter().map(attach_schema).collect();
+        let warnings = std::mem::take(&mut file.warnings).into_iter().map(attach_schema).collect();
         let application = Self::compile_each_query(schema.into(), &source.queries_sql)?;
         let mut errors: Vec<_> = application.refused_queries.iter().map(|refused| refused.cause.clone()).collect();
         for (name, location) in &file.row_security_tables {
@@ -161,6 +161,12 @@ impl Application {
                     format!("a query reads table \"{name}\", but {problem}"),
                 )));
             }
+        }
+        for text in split_queries(application.get_queries_sql()).expect("the queries were split before") {
+            let result = file.check_query(text.tokens, &application.schema.definitions, text.location);
+            errors.extend(
+                result.err().map(|error| error.attach_source(QUERIES_FILE_NAME, application.get_queries_sql())),
+            );
         }
         errors.extend(list_unrestricted_queries(source, &application)?.into_values());
         CompileError::check_none(errors)?;

@@ -349,7 +349,8 @@ fn resolve_names_under_the_search_path_of_the_schema_file() {
 #[test]
 fn refuse_a_query_of_a_table_with_row_level_security() {
     let schema_sql = "CREATE TABLE app.\"Notes\" (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        CREATE TABLE notes_1 PARTITION OF app.\"Notes\" DEFAULT; ALTER TABLE notes_1 ENABLE ROW LEVEL SECURITY;";
+        CREATE TABLE notes_1 PARTITION OF app.\"Notes\" DEFAULT; ALTER TABLE notes_1 ENABLE ROW LEVEL SECURITY;
+        GRANT SELECT ON app.\"Notes\" TO PUBLIC;";
     let query_sql = "SELECT id FROM app.\"Notes\" WHERE id = :jwt_sub";
     let message = compile_with_config(schema_sql, query_sql, "").unwrap_err();
     let (role_config, rest) = message.split_once("livejoin.toml:\n").expect(&message).1.split_once("Or ").unwrap();
@@ -386,6 +387,14 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         "SELECT * FROM rooms WHERE id = :id AND (:id = :jwt_room::int OR :other = :jwt_room)",
         "SELECT * FROM rooms WHERE id = ANY(:ids) AND :ids && :jwt_rooms::int[]",
         "SELECT * FROM rooms WHERE id = ANY(:ids) AND :ids @> ARRAY[:jwt_room::int]",
+        "SELECT * FROM rooms WHERE id = :id AND :id = coalesce(:id, :jwt_room::int)",
+        "SELECT * FROM rooms WHERE id = :id AND :id = :jwt_room::int + :shift",
+        "SELECT * FROM rooms WHERE id = :id AND greatest(:id, :jwt_room::int) >= :jwt_room",
+        "SELECT * FROM rooms WHERE CASE WHEN :jwt_is_admin THEN true ELSE id = :id END",
+        "SELECT * FROM rooms WHERE id = CASE WHEN :jwt_is_admin THEN :jwt_room::int ELSE :id END",
+        "SELECT * FROM rooms WHERE (:jwt_role = 'admin' AND :all) OR (:jwt_role = 'user' AND id = :id)",
+        "SELECT * FROM rooms WHERE CASE WHEN :all THEN :jwt_room ELSE id END = :jwt_room",
+        "SELECT * FROM rooms WHERE (:jwt_room::int IS NOT NULL AND :all) OR id = :jwt_room",
         "SELECT id FROM rooms ORDER BY id = :jwt_room DESC LIMIT 10",
         "SELECT * FROM (SELECT id, id = :jwt_room AS is_own FROM rooms ORDER BY id LIMIT 10) s WHERE id = :id",
         "SELECT r.id FROM rooms r LEFT JOIN plans p ON p.id = r.id AND p.id = :jwt_plan",
@@ -400,6 +409,7 @@ fn refuse_an_unrestricted_query_of_a_table_whose_policies_are_replaced() {
         ("-- allow: public\nSELECT * FROM rooms", false),
         ("SELECT * FROM rooms WHERE id = :jwt_room", false),
         ("SELECT * FROM rooms WHERE :jwt_is_admin", false),
+        ("SELECT * FROM rooms WHERE id = CASE WHEN :jwt_is_admin THEN :id::int ELSE :jwt_room END", false),
         ("SELECT * FROM rooms WHERE id = ANY(:ids) AND :ids <@ :jwt_rooms::int[]", false),
         ("SELECT * FROM rooms WHERE id = :id AND id = :other AND (:id = :jwt_room OR :other = :jwt_room)", false),
         ("SELECT * FROM rooms WHERE id = :id AND CASE WHEN :jwt_is_admin THEN true ELSE :id = :jwt_room END", false),
@@ -560,16 +570,13 @@ fn ignore_the_modifier_of_an_unsupported_type_in_a_signature() {
 }
 
 #[test]
-#[should_panic(expected = "T901: ")]
 fn accept_a_later_column_that_no_view_can_read() {
     let statements =
         "CREATE VIEW v AS WITH c AS (SELECT id FROM posts) SELECT * FROM c; ALTER TABLE posts ADD body text;";
-    let is_refused = compile_after_statements(statements).is_err_and(|message| message.contains("all columns"));
-    assert!(!is_refused, "T901: any wildcard counts as one of the table");
+    compile_after_statements(statements).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "T902: ")]
 fn accept_a_parameter_below_a_condition_on_claims() {
     let schema_sql = "CREATE TABLE rooms (id int PRIMARY KEY); ALTER TABLE rooms ENABLE ROW LEVEL SECURITY;";
     let sql = "SELECT * FROM rooms WHERE (:jwt_is_admin AND :all) OR id = :jwt_room";
@@ -578,7 +585,6 @@ fn accept_a_parameter_below_a_condition_on_claims() {
 }
 
 #[test]
-#[should_panic(expected = "T401: ")]
 fn omit_a_later_column_from_a_view_without_a_subscriber_role() {
     let schema_sql =
         "CREATE TABLE users (id int PRIMARY KEY, team_id int); CREATE VIEW profiles AS SELECT * FROM users;
@@ -588,7 +594,48 @@ fn omit_a_later_column_from_a_view_without_a_subscriber_role() {
 }
 
 #[test]
-#[should_panic(expected = "T704: ")]
+fn hide_a_later_column_only_once_the_upgrade_is_finalized() {
+    let initial_sql =
+        "CREATE TABLE users (id int PRIMARY KEY, team_id int); CREATE VIEW profiles AS SELECT * FROM users;";
+    let compile_query = |statement: &str, sql: &str, cluster_version| {
+        let schema = compile_files(&format!("{initial_sql} {statement}"), "", None).unwrap().get_schema().clone();
+        let schema = livejoin_data::Schema { cluster_version, ..livejoin_data::Schema::clone(&schema) };
+        let stored = Application::compile_queries(schema, &format!("-- name: q\n{sql}")).ok()?.encode();
+        Some(Application::decode(&stored).unwrap().get_query("q").unwrap().clone())
+    };
+    let statement = "ALTER TABLE users ADD secret text";
+    assert_eq!(compile_query(statement, "SELECT * FROM profiles", 13).unwrap().plan.output.len(), 2);
+    assert!(compile_query(statement, "SELECT * FROM profiles", 12).is_none());
+    for cluster_version in [12, 13] {
+        let get_fingerprint = |it| compile_query(it, "SELECT id FROM profiles", cluster_version).unwrap().fingerprint;
+        assert_eq!(get_fingerprint(statement), get_fingerprint(""));
+    }
+}
+
+#[test]
+fn refuse_a_query_that_could_use_an_operator_or_overload_of_the_schema_file() {
+    let operator =
+        |operand: &str| format!("CREATE OPERATOR = (LEFTARG = {operand}, RIGHTARG = {operand}, FUNCTION = f)");
+    let overload = |types: &str| format!("CREATE FUNCTION length({types}) RETURNS int RETURN 0");
+    for (statement, expression, is_refused) in [
+        (operator("varchar"), "name = 'a'", true),
+        (operator("varchar"), "name IN ('a')", true),
+        (operator("varchar"), "name < 'a'", false),
+        (operator("pair"), "name = 'a'", false),
+        (overload("varchar"), "length(name)", true),
+        (overload("varchar"), "pg_catalog.length(name)", false),
+        (overload("varchar, int"), "length(name)", false),
+        (overload("pair"), "length(name)", false),
+    ] {
+        let schema_sql = format!(
+            "CREATE TYPE pair AS (x int, y int); CREATE TABLE users (name varchar PRIMARY KEY, team_id int); {statement}"
+        );
+        let result = compile_files(&schema_sql, &format!("-- name: q\nSELECT {expression} FROM users"), None);
+        assert_eq!(result.is_err(), is_refused, "{statement}; {expression}");
+    }
+}
+
+#[test]
 fn accept_a_sum_of_floats_with_the_first_row_of_a_sorted_function() {
     let schema_sql = "CREATE TABLE rates (id int PRIMARY KEY, team_id int, rate float8);
         CREATE FUNCTION get_rate() RETURNS float8 LANGUAGE sql STABLE AS 'SELECT rate FROM rates ORDER BY id DESC';";
@@ -802,7 +849,7 @@ fn share_a_view_between_tokens_that_agree_on_the_claims_of_its_policies() {
             nullif(current_setting('request.jwt.claim', true), ''), nullif(current_setting('request.jwt.claims'), ''))::jsonb;
         CREATE POLICY own ON t USING (team = ((SELECT jwt()) -> 'app' ->> 'team')::int)";
     let application =
-        compile_with_config(schema_sql, "SELECT id FROM t", "[row_level_security]\nrole = 'user'").unwrap();
+        compile_with_config(schema_sql, "SELECT id FROM t", "[row_level_security]\nrole = 'authenticated'").unwrap();
     let query = &application.list_queries()[0];
     let bind_claims = |json: &str| query.bind_parameters(&Default::default(), &serde_json::from_str(json).unwrap());
     let expected = bind_claims(r#"{"app": {"team": 1}, "sub": "a", "exp": 1}"#).unwrap();

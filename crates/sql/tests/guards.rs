@@ -1,6 +1,6 @@
 //! What looks like a guard either guards its query or is refused.
 
-use livejoin_data::Row;
+use livejoin_data::{Row, Schema};
 use livejoin_sql::{Application, ApplicationSource, CompileError, ParameterError};
 use serde_json::{Value, json};
 
@@ -462,6 +462,8 @@ fn refuse_a_guard_that_compares_its_key_in_another_form() {
         ("owner_id IN (SELECT * FROM unnest(string_to_array(:key, ',')))", "path = :key", true),
         ("NULLIF(lower(owner_id), lower(:key)) IS NULL", "path = :key", true),
         ("starts_with(owner_id, :key)", "path = :key", true),
+        ("owner_id = (SELECT first_value(lower(:key)) OVER ())", "path = :key", true),
+        ("split_part(:key, '/', 1) = owner_id", "path = :key", false),
         ("lower(owner_id) = :key", "lower(path) = :key", false),
         ("id::text = :key", "labels ->> 'project' = :key", false),
         ("id = :key", "(labels ->> 'project')::int = :key", false),
@@ -482,6 +484,7 @@ fn refuse_a_guard_that_can_hold_without_testing_a_key() {
     const TWO_TABLES: &str =
         "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
     const ONE_TABLE: &str = "SELECT id FROM issues WHERE project_id = :a AND id = :b";
+    const ONE_KEY: &str = "SELECT id FROM issues WHERE project_id = :a";
     const OWNS: &str = "EXISTS (SELECT FROM projects WHERE owner_id = :jwt_sub AND id = ";
     for (condition, query, is_refused) in [
         ("$ANY(ARRAY[:a::int, :b::int]))", TWO_TABLES, true),
@@ -509,15 +512,52 @@ fn refuse_a_guard_that_can_hold_without_testing_a_key() {
         ("$:a) AND $:b)", TWO_TABLES, false),
         ("$:a) AND $:b) OR :jwt_is_admin", TWO_TABLES, false),
         ("$:a) OR EXISTS (SELECT FROM issues WHERE id = :b AND project_id = :a AND path = :jwt_sub)", ONE_TABLE, false),
-        (":b::int IN (SELECT id FROM projects WHERE owner_id = :jwt_sub AND id <> :a)", TWO_TABLES, false),
+        (":b::int IN (SELECT id FROM projects WHERE owner_id = :jwt_sub AND id <> :a)", TWO_TABLES, true),
+        ("CASE WHEN NOT $:a) AND NOT $:b) THEN false ELSE true END", TWO_TABLES, true),
+        ("CASE WHEN NOT $:a) OR NOT $:b) THEN false ELSE true END", TWO_TABLES, false),
+        (":a::int IN (:b, :jwt_project)", TWO_TABLES, true),
+        ("$:a) AND :b::int <> 0", TWO_TABLES, true),
+        ("$:a) AND :b::int > 0", TWO_TABLES, true),
+        ("$:a) AND ($:b) OR :a = 1)", TWO_TABLES, true),
+        ("$:a) AND EXISTS (SELECT FROM projects WHERE id = :b)", TWO_TABLES, true),
+        ("EXISTS (SELECT FROM projects WHERE owner_id = :jwt_sub AND id BETWEEN :a AND :b)", TWO_TABLES, true),
+        (
+            "(SELECT bool_or(id = :a) AND bool_or(id = :b) AND bool_or(owner_id = :jwt_sub) FROM projects)",
+            TWO_TABLES,
+            true,
+        ),
+        ("(SELECT bool_or(id = :a) AND bool_or(id = :b) FROM projects WHERE owner_id = :jwt_sub)", TWO_TABLES, false),
+        ("$:a) AND :jwt_sub = (SELECT owner_id FROM projects WHERE id = :b)", TWO_TABLES, false),
+        ("$:a) AND (SELECT count(*) FROM projects WHERE owner_id = :jwt_sub AND id = :b) >= 1", TWO_TABLES, false),
+        ("$:a) AND EXISTS (SELECT FROM issues WHERE project_id = :a AND origin_id = :b)", TWO_TABLES, false),
+        ("$:a) AND ($:b) OR EXISTS (SELECT FROM projects WHERE id = :b AND is_public))", TWO_TABLES, false),
+        (
+            "EXISTS (SELECT FROM projects x, projects y WHERE x.id = :a AND y.id = :b
+             AND (x.is_public OR x.owner_id = :jwt_sub) AND (y.is_public OR y.owner_id = :jwt_sub))",
+            TWO_TABLES,
+            false,
+        ),
+        (
+            "EXISTS (SELECT FROM projects x, projects y WHERE x.id = :a AND y.id = :b AND (x.is_public OR y.is_public))",
+            TWO_TABLES,
+            true,
+        ),
+        ("EXISTS (SELECT FROM issues WHERE project_id = :a AND origin_id = :b)", TWO_TABLES, false),
+        ("EXISTS (SELECT FROM members WHERE user_id = :jwt_sub AND (is_admin OR $:a) AND $:b)))", TWO_TABLES, false),
+        (":a::int = coalesce(:a, :jwt_project)", ONE_KEY, true),
+        ("coalesce(:a::int, :jwt_project) = :jwt_project", ONE_KEY, false),
+        (":jwt_is_member AND :a::int <> 0", ONE_KEY, true),
+        (":a::int <= :jwt_level", ONE_KEY, false),
+        ("$:a) OR array_position(ARRAY[1, 2], :a) IS NOT NULL", ONE_KEY, false),
+        ("NOT $:a)", ONE_KEY, false),
     ] {
         let error = find_guard_error(&format!("SELECT 1 WHERE {}", condition.replace('$', OWNS)), query);
-        assert_eq!(error.is_some(), is_refused, "{condition}: {error:?}");
+        let is_expected = error.as_ref().map(|it| it.contains("without testing") || it.contains("alike"));
+        assert_eq!(is_expected, is_refused.then_some(true), "{condition}: {error:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "T403: ")]
 fn refuse_a_recursion_that_counts_from_a_key_up_to_an_unguarded_parameter() {
     let query =
         "WITH RECURSIVE r AS (SELECT id FROM projects WHERE id = :id UNION SELECT id + 1 FROM r WHERE id < :last_id)
@@ -527,7 +567,6 @@ fn refuse_a_recursion_that_counts_from_a_key_up_to_an_unguarded_parameter() {
 }
 
 #[test]
-#[should_panic(expected = "T403: ")]
 fn refuse_a_guard_that_looks_up_two_keys_and_permits_either() {
     let guard =
         "SELECT 1 FROM projects x, projects y WHERE x.id = :a AND y.id = :b AND :jwt_sub IN (x.owner_id, y.owner_id)";
@@ -536,7 +575,6 @@ fn refuse_a_guard_that_looks_up_two_keys_and_permits_either() {
 }
 
 #[test]
-#[should_panic(expected = "T903: ")]
 fn refuse_a_guard_that_denies_two_keys_only_together() {
     let guard = "SELECT 1 WHERE NOT (ARRAY[:a::int, :b::int] <@ :jwt_denied::int[])";
     let query = "SELECT a.id, b.id AS other FROM issues a, issues b WHERE a.project_id = :a AND b.project_id = :b";
@@ -544,13 +582,23 @@ fn refuse_a_guard_that_denies_two_keys_only_together() {
 }
 
 #[test]
-#[should_panic(expected = "T403: ")]
 fn refuse_a_guard_that_folds_its_key_in_an_aggregate() {
     let guard = "SELECT 1 FROM projects WHERE owner_id <> :jwt_sub AND lower(owner_id) = (SELECT max(lower(:key)))";
     assert!(
         find_guard_error(guard, "SELECT id FROM issues WHERE path = :key").is_some(),
         "T403: the guard folds its key"
     );
+}
+
+#[test]
+fn refuse_an_untested_key_only_once_the_upgrade_is_finalized() {
+    let schema = compile_guarded("", "SELECT 1 $members").unwrap().get_schema().clone();
+    let queries_sql = "-- name: guard\nSELECT 1 WHERE :jwt_sub::text IN (:a, :b);\n-- name: result\n-- allow: guard
+        SELECT a.is_admin FROM members a, members b WHERE a.user_id = :a AND b.user_id = :b";
+    let is_accepted = |cluster_version| {
+        Application::compile_queries(Schema { cluster_version, ..Schema::clone(&schema) }, queries_sql).is_ok()
+    };
+    assert_eq!([12, 13].map(is_accepted), [true, false]);
 }
 
 #[test]
@@ -619,6 +667,9 @@ fn refuse_an_optional_claim_whose_absence_can_widen_access() {
         "SELECT coalesce((SELECT 'hidden' $members), user_id) AS value FROM members",
         "SELECT to_jsonb(members) - ARRAY[:jwt_sub::text] AS value FROM members",
         "SELECT left(user_id, 9 - (SELECT count(*)::int $members)) AS value FROM members",
+        "SELECT user_id || CASE WHEN EXISTS (SELECT $members) THEN NULL ELSE '' END AS value FROM members",
+        "SELECT user_id < CASE WHEN :jwt_sub = 'guest' THEN NULL ELSE 'm' END AS value FROM members",
+        "SELECT user_id || mark AS value FROM members, (SELECT nullif('', :jwt_sub)) s (mark)",
         "SELECT user_id FROM members LIMIT length(:jwt_sub)",
         "SELECT user_id FROM members OFFSET length(:jwt_sub)",
         "SELECT :jwt_sub::text IS NULL AS is_guest WHERE NOT EXISTS (SELECT $members)",

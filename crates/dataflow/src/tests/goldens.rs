@@ -93,7 +93,8 @@ const DEFINITIONS_SQL: &str = "
     CREATE FUNCTION get_title(issue_id bigint) RETURNS varchar STRICT LANGUAGE sql
         AS 'SELECT title FROM titles WHERE id = issue_id';
     CREATE FUNCTION is_visible(bigint) RETURNS boolean RETURN EXISTS (SELECT FROM issues WHERE id = $1);
-    CREATE FUNCTION list_issues() RETURNS SETOF issues SECURITY DEFINER LANGUAGE sql AS 'SELECT * FROM issues';";
+    CREATE FUNCTION list_issues() RETURNS SETOF issues SECURITY DEFINER LANGUAGE sql AS 'SELECT * FROM issues';
+    GRANT SELECT ON issues, titles TO reader;";
 
 const DEFINITION_QUERIES: &str = "
     -- name: policy

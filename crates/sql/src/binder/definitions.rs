@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Binder;
 use super::from::BoundFrom;
 use super::functions::Arguments;
+use super::later_columns::LaterColumns;
 use super::refused_syntax::check_refused_syntax;
 use super::scope::{NamedColumn, NamedRelation, Scope};
 use super::settings::check_syntax_settings;
@@ -25,6 +26,8 @@ use crate::tokens::tokenize_without_whitespace;
 
 /// The tokens of a definition have lines from here on, so that no map by location confuses them with those of the query.
 pub(crate) const DEFINITION_LINE_MIN: u64 = 1 << 32;
+/// The low bits of such a line count the lines of the definition.
+pub(super) const DEFINITION_LINE_BIT_COUNT: u32 = 20;
 
 /// What the text that is being bound may read, and how its names resolve.
 #[derive(Clone, Default)]
@@ -48,7 +51,8 @@ pub(super) struct Inlining<'a> {
     pub context: Context<'a>,
     /// The descriptions of the definitions that enclose the current construct, each with its reading role.
     open_definitions: Vec<(String, Option<&'a str>)>,
-    definition_count: usize,
+    pub definition_count: usize,
+    pub later_columns: LaterColumns,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
     /// See [`Binder::add_undeclared_columns`]. Each has its error, and `*` skips it.
@@ -75,7 +79,8 @@ impl<'a> Context<'a> {
 
 /// Returns the tokens of the definition `text`.
 pub(super) fn tokenize_definition(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let line_offset = (xxh3_64(text.as_bytes()) >> 1 | DEFINITION_LINE_MIN) & !0xf_ffff;
+    let line_offset =
+        (xxh3_64(text.as_bytes()) >> 1 | DEFINITION_LINE_MIN) >> DEFINITION_LINE_BIT_COUNT << DEFINITION_LINE_BIT_COUNT;
     let mut tokens = tokenize_without_whitespace(text)?;
     for token in &mut tokens {
         token.span.start.line += line_offset;
@@ -124,7 +129,8 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn bind_view(&mut self, view: &'a ViewDefinition, relation_name: String) -> Result<BoundFrom> {
-        let ViewDefinition { name, column_names, query, owner } = view;
+        let (ViewDefinition { name, column_names, query, owner, later_addition_count }, location) =
+            (view, self.location);
         self.record_definition((column_names, query));
         if let Some(problem) = self.schema.definitions.find_relation_problem(name, None) {
             bail!(self.location, "view \"{}\" is not supported: {problem}", name.key);
@@ -132,7 +138,8 @@ impl<'a> Binder<'a> {
         let context = self.create_parsed_context(owner.as_deref());
         let query = self.inline_definition(format!("view \"{}\"", name.key), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| binder.bind_query(&query, Scope::ROOT);
-            binder.parse_definition(&tokenize_definition(query)?, |parser| parser.parse_query(), bind)
+            let tokens = binder.register_definition(tokenize_definition(query)?, *later_addition_count);
+            binder.parse_definition(&tokens, |parser| parser.parse_query(), bind)
         })?;
         let mut from = BoundFrom::from(query);
         for (column, name) in from.namespace.columns.iter_mut().zip(column_names) {
@@ -146,6 +153,7 @@ impl<'a> Binder<'a> {
             source: Default::default(),
         });
         self.apply_restriction(name, &mut from)?;
+        self.hide_view_columns(view, &mut from, location)?;
         Ok(from)
     }
 
@@ -200,8 +208,10 @@ impl<'a> Binder<'a> {
         let mut namespace = from.namespace.clone();
         namespace.relations[0].name.clone_from(&table.name);
         let scope = Scope::ROOT.nest_namespace(&namespace);
-        let token_lists: Vec<_> =
-            policies.iter().map(|it| tokenize_definition(&it.condition)).collect::<Result<_>>()?;
+        let token_lists: Vec<_> = policies
+            .iter()
+            .map(|it| Ok(self.register_definition(tokenize_definition(&it.condition)?, it.later_addition_count)))
+            .collect::<Result<_>>()?;
         run_with_syntax_stack(&token_lists.concat(), || {
             let mut alternatives = Vec::new();
             for (policy, tokens) in policies.iter().zip(&token_lists) {

@@ -266,6 +266,7 @@ impl Binder<'_> {
         let mut from = BoundFrom { block, namespace, order: Vec::new() };
         let mut names = self.schema.names.iter().flat_map(|names| &names.tables);
         names.find(|name| name.key == table.name).map_or(Ok(()), |name| self.apply_restriction(name, &mut from))?;
+        self.hide_table_columns(&table.name, &mut from, location);
         Ok(from)
     }
 

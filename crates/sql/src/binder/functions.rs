@@ -106,13 +106,15 @@ impl<'a> Binder<'a> {
         self.record_definition(FunctionDefinition {
             denied_roles: Vec::new(),
             roles_without_usage: Vec::new(),
+            later_addition_count: 0,
             owner: None,
             ..function.clone()
         });
         let type_names = Vec::from_iter(function.parameters.iter().map(|parameter| parameter.type_name.as_str()));
         self.inline_definition(format!("function {name}({})", type_names.join(", ")), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| bind(binder, &query);
-            binder.parse_definition(&tokenize_body(function)?, |parser| parser.parse_query(), bind)
+            let tokens = binder.register_definition(tokenize_body(function)?, function.later_addition_count);
+            binder.parse_definition(&tokens, |parser| parser.parse_query(), bind)
         })
     }
 
@@ -132,9 +134,11 @@ impl<'a> Binder<'a> {
         let functions = self.list_functions(name)?;
         let Some(function) = functions.first() else { return Ok(None) };
         let relation_name = alias.as_ref().map_or_else(|| function.name.name.clone(), |alias| get_name(&alias.name));
+        let location = self.location;
         let mut binder = ExpressionBinder::new(self, lateral_scope, "functions in FROM");
         let call = binder.resolve_call(&functions, arguments)?;
         let block = Block { items: binder.items, predicates: Vec::new() };
+        self.location = location;
         Ok(Some((self.bind_function_rows(&call, block, relation_name)?, alias)))
     }
 
@@ -202,6 +206,9 @@ impl<'a> Binder<'a> {
         let columns = from.namespace.columns.clone();
         let source = self.define_function_source(&columns, is_value);
         from.namespace.relations.push(NamedRelation { name: relation_name, table_key: None, columns, source });
+        if let Some(table) = self.find_result_table(function) {
+            self.hide_table_columns(&table.name, &mut from, location);
+        }
         Ok(BoundFrom { block, ..from })
     }
 }
@@ -281,6 +288,7 @@ impl<'a> ExpressionBinder<'_, 'a> {
                     let query = binder.bind_query(query, Scope::ROOT)?;
                     let mut binder = ExpressionBinder::new(binder, Scope::ROOT, "function bodies");
                     let column = binder.get_only_column(&query)?;
+                    binder.binder.sorted_columns.remove(&column);
                     let input = query.block.take_first_row(query.order.unwrap_or_default());
                     binder.add_subquery(Item::MaxOneRow(input).into());
                     block.items = binder.items;

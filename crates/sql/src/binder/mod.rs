@@ -15,6 +15,7 @@ mod expression;
 mod from;
 mod full_join;
 mod functions;
+mod later_columns;
 mod name_resolution;
 mod operator;
 mod order;
@@ -72,6 +73,7 @@ use crate::tokens::Cursor;
 use crate::type_name::UserTypes;
 
 pub(crate) struct BoundStatement {
+    pub cluster_version: u8,
     pub variables: Variables,
     pub block: Block,
     pub columns: Vec<(String, Variable)>,
@@ -92,6 +94,8 @@ pub(crate) struct BoundStatement {
     /// What each name has resolved to, in the order of binding.
     pub trace: Vec<Resolution>,
     pub used_lookups: UsedLookups,
+    /// See [`later_columns`].
+    visible_column_counts: Vec<usize>,
     /// By the name of each parameter that holds a part of the token.
     pub token_projections: BTreeMap<String, TokenProjection>,
 }
@@ -120,7 +124,7 @@ pub(crate) fn bind_with_parameters(
     run_with_syntax_stack(tokens, || {
         let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
         let bind_with_names = |set_column_names| {
-            let bind_in_order = |clause_order| {
+            let bind_in_order = |schema: &Schema, clause_order| {
                 bind_syntax_tree(
                     schema,
                     user_types,
@@ -132,7 +136,9 @@ pub(crate) fn bind_with_parameters(
                 )
             };
             // PostgreSQL refuses `SELECT cardinality(:ids) ... WHERE id = ANY(:ids)`, which only the other order can type.
-            bind_in_order(ClauseOrder::Postgres).or_else(|_| bind_in_order(ClauseOrder::Evaluation))
+            later_columns::bind_as_declared(schema, cursor.get_location(), |schema| {
+                bind_in_order(schema, ClauseOrder::Postgres).or_else(|_| bind_in_order(schema, ClauseOrder::Evaluation))
+            })
         };
         let bound = bind_with_names(SetColumnNames::Alias)?;
         if schema.cluster_version >= 13 || !schema.definitions.functions.iter().any(|it| it.returns_set) {
@@ -212,8 +218,10 @@ fn bind_syntax_tree(
     let is_parameter = |variable: &Variable| variable.get_index() < binder.variables.parameter_count;
     let projections = binder.token_projections.into_iter().filter(|(_, (variable, _))| is_parameter(variable));
     Ok(BoundStatement {
+        cluster_version: schema.cluster_version,
         token_projections: projections.map(|(name, (_, projection))| (name[1..].to_owned(), projection)).collect(),
         trace: binder.trace,
+        visible_column_counts: binder.inlining.later_columns.visible_counts,
         used_lookups: binder.used_lookups.into_inner(),
         variables: binder.variables,
         block: query.block,

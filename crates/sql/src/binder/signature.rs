@@ -34,7 +34,7 @@ impl<'a> Binder<'a> {
         self.resolve_signature_type(type_name).map(|data_type| self.record_type(data_type))
     }
 
-    fn find_result_table(&self, function: &FunctionDefinition) -> Option<&'a Table> {
+    pub(super) fn find_result_table(&self, function: &FunctionDefinition) -> Option<&'a Table> {
         let parts = parse_name(&function.return_type).filter(|_| function.columns.is_empty())?;
         let parts = self.resolve_relation_name(&self.create_parsed_context(None), &parts).ok()?;
         self.schema.find_table(&find_table_key(self.schema, &parts)?)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use livejoin_data::{AggregateFunction, Comparison, Function};
 
+use super::PROOF_VERSION;
 use super::definitions::{add_derived_columns, list_expressions, list_nested_items, split_quantified_subquery};
 use crate::binder::BoundStatement;
 use crate::plan::{Scalar, Variable};
@@ -43,6 +44,15 @@ impl<'a> Dependencies<'a> {
                 stored.extend(outputs);
             } else if let Item::Recursion(recursion) = item {
                 value_dependencies.extend(recursion.columns.iter().map(|it| (it.previous, [it.output].into())));
+                // A counter takes as many values as the conditions of the step allow.
+                let previous = VariableSet::from_iter(recursion.columns.iter().map(|it| it.previous));
+                let step =
+                    Vec::from_iter(list_nested_items(&recursion.step).iter().flat_map(|it| it.list_definitions()));
+                let computed = &add_derived_columns(previous.clone(), &step) - &previous;
+                let counters = recursion.columns.iter().filter(|it| computed.contains(&it.step));
+                if statement.cluster_version >= PROOF_VERSION {
+                    value_dependencies.extend(counters.map(|it| (it.output, free_variables.clone())));
+                }
             }
         }
         value_dependencies.extend(definitions.iter().cloned());

@@ -7,7 +7,8 @@ use livejoin_data::Function;
 
 use super::definitions::{list_nested_items, split_quantified_subquery};
 use super::dependencies::Dependencies;
-use super::tested_parameters::{Alternatives, TestedParameters, UNTESTED_INPUT, intersect_alternatives};
+use super::normal_form::{Condition, Normalizer};
+use super::proofs::{Ways, intersect_ways, list_ways};
 use crate::binder::BoundStatement;
 use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
@@ -26,17 +27,46 @@ pub(crate) fn list_unrestricted_tables(statement: &BoundStatement) -> Vec<&Table
 }
 
 fn analyze_statement(statement: &BoundStatement, tested: VariableSet, accepts_gates: bool) -> Vec<&TableReference> {
+    let gates = if accepts_gates { list_gates(statement, &tested) } else { Vec::new() };
     let mut analysis = JoinAnalysis {
         dependencies: &Dependencies::new(statement, &tested),
         parameters: &statement.variables.list_parameters(),
         tested: &tested,
-        gate_tests: &TestedParameters::new(statement, &statement.variables.list_parameters(), false),
+        gates: &gates,
         accepts_gates,
         follows_subqueries: true,
         joined: tested.clone(),
     };
     analysis.analyze_to_fixed_point(&statement.block, &VariableSet::new());
     list_tables_outside(&statement.block, &statement.block, &analysis.joined)
+}
+
+/// A condition of `block` that reads a claim.
+struct Gate<'a> {
+    block: &'a Block,
+    /// The parameters and stored columns that each way of it proves. There is none if it admits all rows or no row.
+    ways: Ways,
+}
+
+fn list_gates<'a>(statement: &'a BoundStatement, claims: &VariableSet) -> Vec<Gate<'a>> {
+    let keys = &statement.variables.list_parameters() - claims;
+    let is_array = |key: &_| statement.variables.get_info(*key).data_type.get_element_type().is_some();
+    let normalizer = Normalizer::new(statement, keys.clone(), keys.iter().copied().filter(is_array).collect());
+    let blocks = list_nested_items(&statement.block).into_iter().flat_map(Item::list_inputs).chain([&statement.block]);
+    let mut gates = Vec::new();
+    for block in blocks {
+        let conditions = normalizer.convert_conjuncts(block).into_iter().filter(|it| !it.subjects.is_disjoint(claims));
+        // Those that read no row of the block are its guard together. Each other can restrict only the rows that it reads.
+        let (guards, filters): (Vec<_>, Vec<_>) = conditions.partition(|it| (&it.subjects - claims).is_subset(&keys));
+        let admits_all = guards.iter().any(|it| it.subjects.is_subset(claims) && !it.compared.is_empty());
+        let ways = list_ways(&normalizer, &Condition::new_and(guards, VariableSet::new()), true);
+        gates.push(Gate { block, ways: if admits_all { Ways::new() } else { ways } });
+        for filter in &filters {
+            let list_columns = |way: &VariableSet| way.iter().flat_map(|it| normalizer.list_columns(*it)).collect();
+            gates.push(Gate { block, ways: list_ways(&normalizer, filter, true).iter().map(list_columns).collect() });
+        }
+    }
+    gates
 }
 
 /// Returns the tables of `block` without a `joined` column. Skips the uncorrelated copy of a subquery with which an `IN` of
@@ -68,7 +98,7 @@ struct JoinAnalysis<'a> {
     dependencies: &'a Dependencies<'a>,
     parameters: &'a VariableSet,
     tested: &'a VariableSet,
-    gate_tests: &'a TestedParameters,
+    gates: &'a [Gate<'a>],
     /// Whether a *gate*, which is a condition on claims that reads no row of its block, acts as the guard of that block.
     accepts_gates: bool,
     /// False within a subquery below `OR`, or within one alternative of a gate, which bounds the time of the analysis.
@@ -285,28 +315,23 @@ impl JoinAnalysis<'_> {
     /// Joins all tables of `block` if it has a gate on claims alone. Returns the parameters that its conditions test against
     /// a claim, which are joined only within `block`.
     fn apply_gates(&mut self, block: &Block, excluded: &VariableSet) -> VariableSet {
-        let analyze_predicate = |it| (self.list_arguments(it, block), self.gate_tests.analyze_scalar(it));
-        let mut conditions = Vec::from_iter(block.predicates.iter().map(analyze_predicate));
-        let semi_joins = block.items.iter().filter(|item| matches!(item, Item::Semi(_)));
-        conditions.extend(semi_joins.map(|item| (item.list_free_variables(), self.gate_tests.analyze_semi_join(item))));
         let mut gated = VariableSet::new();
-        for (variables, alternatives) in conditions.iter().filter(|(variables, _)| !variables.is_disjoint(self.tested))
-        {
-            if variables.is_subset(self.tested) {
+        for Gate { ways, .. } in self.gates.iter().filter(|gate| std::ptr::eq(gate.block, block)) {
+            if ways.is_empty() {
                 let tables = list_nested_items(block).into_iter().filter(|item| matches!(item, Item::Table(_)));
                 self.joined.extend(tables.flat_map(Item::list_outputs));
-            } else if variables.is_subset(self.parameters) {
-                let parameter_sets = self.list_gated_parameters(alternatives);
-                gated.extend(intersect_alternatives(&parameter_sets));
-                if self.follows_subqueries && parameter_sets.len() > 1 {
-                    let joined_sets = parameter_sets.iter().map(|parameters| {
-                        let joined = &self.joined | parameters;
-                        let mut analysis = Self { follows_subqueries: false, joined, ..self.clone() };
-                        analysis.analyze_to_fixed_point(block, excluded);
-                        &analysis.joined - self.parameters
-                    });
-                    self.joined.extend(intersect_alternatives(&Vec::from_iter(joined_sets)));
-                }
+            }
+            let common = intersect_ways(ways);
+            gated.extend(&common & self.parameters);
+            self.join_columns(&(&common - self.parameters), excluded);
+            if self.follows_subqueries && ways.len() > 1 && ways.iter().all(|way| way.is_subset(self.parameters)) {
+                let joined_sets = ways.iter().map(|parameters| {
+                    let joined = &self.joined | parameters;
+                    let mut analysis = Self { follows_subqueries: false, joined, ..self.clone() };
+                    analysis.analyze_to_fixed_point(block, excluded);
+                    &analysis.joined - self.parameters
+                });
+                self.joined.extend(intersect_ways(&Vec::from_iter(joined_sets)));
             }
         }
         for (left, right) in block.predicates.iter().filter_map(Scalar::as_equality) {
@@ -319,21 +344,6 @@ impl JoinAnalysis<'_> {
         let gated = &gated - &self.joined;
         self.joined.extend(&gated);
         gated
-    }
-
-    /// Returns the parameters that each alternative of a gate tests. One on claims alone, as `OR :jwt_is_admin`, admits all.
-    /// One without a claim, as `OR is_public`, may read only parameters that another one tests against a claim.
-    fn list_gated_parameters(&self, alternatives: &Alternatives) -> Alternatives {
-        let has_claim = |tested: &VariableSet| !tested.is_disjoint(self.tested);
-        let admits_all = |tested: &VariableSet| has_claim(tested) && tested.is_subset(self.tested);
-        let is_restricted = |tested: &VariableSet| {
-            has_claim(tested)
-                || !tested.contains(&UNTESTED_INPUT)
-                    && alternatives.iter().any(|it| has_claim(it) && tested.is_subset(it))
-        };
-        let list_parameters =
-            |tested| if is_restricted(tested) { tested & self.parameters } else { VariableSet::new() };
-        alternatives.iter().filter(|tested| !admits_all(tested)).map(list_parameters).collect()
     }
 }
 

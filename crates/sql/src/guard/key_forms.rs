@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{DataType, Function};
+use livejoin_data::{AggregateFunction, DataType, Function};
 
+use super::PROOF_VERSION;
 use super::definitions::{add_derived_columns, list_expressions, list_nested_items};
 use crate::binder::BoundStatement;
 use crate::plan::{Scalar, Variable};
@@ -40,18 +41,30 @@ pub(super) struct KeyComparisons<'a> {
     /// The parameter, and the columns that are computed from it.
     key_values: VariableSet,
     computed_columns: BTreeMap<Variable, &'a Scalar>,
-    /// Those of each column that is computed from one row.
+    /// Those of each column that is computed from others.
     operands: BTreeMap<Variable, VariableSet>,
 }
 
 impl<'a> KeyComparisons<'a> {
     pub fn new(statement: &'a BoundStatement, parameter: Variable) -> Self {
         let items = list_nested_items(&statement.block);
-        let as_definition =
-            |item: &&'a Item| if let Item::Map(column, value) = item { Some((*column, value)) } else { None };
-        let computed_columns = BTreeMap::from_iter(items.iter().filter_map(as_definition));
-        let row_items = items.iter().filter(|item| !matches!(item, Item::Reduce(_) | Item::Windows { .. }));
-        let definitions = Vec::from_iter(row_items.flat_map(|item| item.list_definitions()));
+        let (mut computed_columns, mut definitions) = (BTreeMap::new(), Vec::new());
+        for item in items {
+            if statement.cluster_version < PROOF_VERSION && matches!(item, Item::Reduce(_) | Item::Windows { .. }) {
+                continue;
+            } else if let Item::Reduce(reduce) = item {
+                // A filter or a count selects rows, and supplies no value.
+                for aggregate in reduce.aggregates.iter().filter(|it| it.function != AggregateFunction::Count) {
+                    computed_columns.extend(aggregate.argument.iter().map(|it| (aggregate.output, it)));
+                    definitions
+                        .extend(aggregate.argument.iter().map(|it| (aggregate.output, list_value_variables(it))));
+                }
+                continue;
+            } else if let Item::Map(column, value) = item {
+                computed_columns.insert(*column, value);
+            }
+            definitions.extend(item.list_definitions());
+        }
         let key_values = add_derived_columns([parameter].into(), &definitions);
         Self { statement, key_values, computed_columns, operands: definitions.into_iter().collect() }
     }
@@ -120,6 +133,10 @@ impl<'a> KeyComparisons<'a> {
                 Function::Array | Function::Case | Function::Coalesce | Function::NullIf => {}
                 // The guard must also pass for each element alone.
                 _ if name == "[]" && operands[0].data_type.get_element_type().is_some() => {}
+                // A segment of a path names its owner, as a prefix does.
+                _ if name == "split_part"
+                    && operands[1..].iter().all(|it| it.as_literal().is_some())
+                    && self.is_key(&operands[0]) => {}
                 _ if EMBEDDING_FUNCTIONS.contains(&name) => {}
                 _ if SELECTING_FUNCTIONS.contains(&name) && !self.is_key(&operands[0]) => {}
                 _ => foldings.push(name.to_owned()),
@@ -130,7 +147,16 @@ impl<'a> KeyComparisons<'a> {
     }
 }
 
-fn get_predicate(function: &Function) -> &Function {
+/// Returns the variables of `value` outside its conditions.
+fn list_value_variables(value: &Scalar) -> VariableSet {
+    match value.as_call() {
+        _ if value.data_type == DataType::Boolean => VariableSet::new(),
+        Some((_, operands)) => operands.iter().flat_map(list_value_variables).collect(),
+        None => value.list_variables(),
+    }
+}
+
+pub(super) fn get_predicate(function: &Function) -> &Function {
     if let Function::Any(predicate) | Function::All(predicate) = function { predicate } else { function }
 }
 

@@ -5,7 +5,7 @@
 //! 1. A guard selects only constants ([`columns`]), so its only outcome is whether it has a row.
 //! 2. The query uses a guarded parameter as a key ([`key_uses`]), so a value selects only the rows that are equal to it.
 //!    The guard compares it in the same form ([`key_forms`]). Each other table is joined to those rows or to a claim ([`joins`]),
-//!    whichever alternative of the guard holds ([`tested_parameters`]).
+//!    in whichever way the guard holds ([`proofs`]).
 //! 3. The guard must also pass for each element of a guarded array ([`elements`]), so an array reads only the keys that
 //!    the client could read one at a time.
 //!
@@ -21,21 +21,26 @@ mod elements;
 mod joins;
 mod key_forms;
 mod key_uses;
+mod normal_form;
 mod optional_claims;
+mod proofs;
 mod rows;
-mod tested_parameters;
 
 use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
 pub(crate) use self::joins::list_unrestricted_tables;
 use self::key_forms::KeyComparisons;
+use self::normal_form::Normalizer;
 pub(crate) use self::optional_claims::check_optional_claim;
-use self::tested_parameters::TestedParameters;
 use crate::binder::BoundStatement;
 use crate::error::{Result, bail, format_suggestion};
 use crate::plan::Variable;
 use crate::query::{Parameter, Query};
+use crate::relation::VariableSet;
+
+/// The first cluster version that proves each key, and follows one through aggregates and recursions.
+const PROOF_VERSION: u8 = 13;
 
 /// Fails unless `guard`, which is defined at `location`, has the form of a guard.
 pub(crate) fn check_guard_form(guard: &Query, location: Location) -> Result<()> {
@@ -131,8 +136,12 @@ pub(crate) fn apply_guard(
         find_guard_parameter(it).is_some_and(|it| it.claim.is_none() && !declared_names.contains(&it.name))
     });
     if !keys.is_empty() {
-        let alternatives = TestedParameters::new(guard_statement, &keys, true).alternatives;
-        for tested_keys in [&keys].into_iter().chain(alternatives.iter().filter(|tested_keys| **tested_keys != keys)) {
+        let normalizer = Normalizer::new(guard_statement, keys.clone(), VariableSet::new());
+        let ways = match statement.cluster_version >= PROOF_VERSION {
+            true => proofs::list_ways(&normalizer, &normalizer.convert_statement(), false),
+            false => proofs::Ways::new(),
+        };
+        for tested_keys in [&keys].into_iter().chain(ways.iter().filter(|tested_keys| !keys.is_subset(tested_keys))) {
             let untested_names = (&keys - tested_keys).into_iter().map(|key| &*guard.parameters[key.get_index()].name);
             check_joins(&guarded, statement, &guard, &Vec::from_iter(untested_names), location)?;
         }
@@ -141,7 +150,7 @@ pub(crate) fn apply_guard(
     Ok(guarded.attach_guard(guard))
 }
 
-/// `untested_names` are the parameters that `guard` does not test in one of its alternatives.
+/// `untested_names` are the parameters that `guard` does not test in one of the ways in which it can hold.
 fn check_joins(
     guarded: &Query,
     statement: &BoundStatement,
@@ -161,7 +170,8 @@ fn check_joins(
         bail!(
             location,
             "guard query \"{}\" can have a row without testing \"{name}\" by itself, so a client may read other rows of \
-             \"{}\"; compare each parameter with a column in a condition of its own, on each side of an OR",
+             \"{}\"; on each side of an OR, equate each parameter with a claim or with a column of a row that is joined to one, \
+             or write \"with :{name}\" if the guard permits all that a value reads",
             guard.name,
             table.alias
         );

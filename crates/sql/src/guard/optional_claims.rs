@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use livejoin_data::{AggregateFunction, Comparison, DataType, Datum, Function};
 
+use super::PROOF_VERSION;
 use super::definitions::split_quantified_subquery;
 use crate::binder::BoundStatement;
 use crate::defaults::DefaultDeclaration;
@@ -24,6 +25,8 @@ pub(crate) fn check_optional_claim(statement: &BoundStatement, declaration: &Def
         effects: [(claim, Effect::Null)].into(),
         claim_values: [claim].into(),
         constant_values: [claim].into(),
+        non_null_values: VariableSet::new(),
+        refuses_redaction: statement.cluster_version >= PROOF_VERSION,
         test_outcomes: BTreeMap::new(),
     };
     statement.clock.bounds.iter().for_each(|(variable, bound)| analysis.analyze_definition(*variable, bound));
@@ -79,6 +82,9 @@ struct ClaimAnalysis {
     claim_values: VariableSet,
     /// The values that depend on no stored row without the claim.
     constant_values: VariableSet,
+    /// The computed columns that are not NULL, with or without the claim.
+    non_null_values: VariableSet,
+    refuses_redaction: bool,
     /// The results of [`Self::find_test_outcome`] for computed columns.
     test_outcomes: BTreeMap<Variable, bool>,
 }
@@ -111,6 +117,7 @@ impl ClaimAnalysis {
     fn analyze_definition(&mut self, column: Variable, expression: &Scalar) {
         self.raise_effects([column], self.analyze_scalar(expression));
         self.test_outcomes.extend(self.find_test_outcome(expression).map(|outcome| (column, outcome)));
+        self.non_null_values.extend(self.is_never_null(expression).then_some(column));
         self.claim_values.extend(self.is_claim(expression).then_some(column));
         let variables = expression.list_variables();
         self.constant_values
@@ -138,6 +145,9 @@ impl ClaimAnalysis {
                     Rows::Other => Effect::Revealing,
                 };
                 self.raise_effects(item.list_outputs(), effect);
+                if !item.is_scalar_subquery() || !input.items.iter().all(has_one_row) {
+                    self.non_null_values = &self.non_null_values - &item.list_outputs();
+                }
                 if item.is_scalar_subquery() { Rows::Same } else { rows }
             }
             Item::Semi(input) => self.analyze_block(input),
@@ -187,6 +197,7 @@ impl ClaimAnalysis {
                 effect = effect.max(Effect::Arbitrary);
             }
             self.raise_effects([aggregate.output], effect);
+            self.non_null_values.extend((aggregate.function == AggregateFunction::Count).then_some(aggregate.output));
             self.constant_values.extend((rows == Rows::Empty).then_some(aggregate.output));
         }
         if group_key.is_empty() { Rows::Same } else { rows }
@@ -285,6 +296,11 @@ impl ClaimAnalysis {
         let effects = Vec::from_iter(operands.iter().map(|operand| self.analyze_scalar(operand)));
         let effect = effects.iter().copied().max().unwrap_or_default();
         let is_join = || operands.iter().all(|operand| operand.as_variable().is_some());
+        // An operand that is NULL only with the claim hides all others from that token.
+        let can_redact = || {
+            self.refuses_redaction
+                && operands.iter().zip(&effects).any(|(it, effect)| *effect > Effect::Null && !self.is_never_null(it))
+        };
         match (function, &effects[..]) {
             _ if matches!(effect, Effect::Unchanged | Effect::Revealing) => effect,
             (Function::And | Function::Or, _) => combine_conditions(effect),
@@ -298,10 +314,11 @@ impl ClaimAnalysis {
                 effect
             }
             _ if function.is_strict() && effect == Effect::Null => effect,
-            // These only compare their operands, or keep all of each unless one is NULL.
-            (Function::Compare(_), _) => Effect::Arbitrary,
+            // These only compare their operands, or keep all of each.
+            (Function::Compare(_), _) if !can_redact() => Effect::Arbitrary,
             (Function::Builtin(builtin), _)
                 if matches!(builtin.get_name(), "+" | "-" | "||")
+                    && !can_redact()
                     && operands.iter().all(|operand| operand.data_type != DataType::Jsonb) =>
             {
                 Effect::Arbitrary
@@ -363,6 +380,26 @@ impl ClaimAnalysis {
         expression.is_null_propagating(&self.claim_values) && expression.list_variables().is_subset(&self.claim_values)
     }
 
+    fn is_never_null(&self, expression: &Scalar) -> bool {
+        match expression.as_call() {
+            None => match expression.as_literal() {
+                Some(datum) => !datum.is_null(),
+                None => expression.list_variables().is_subset(&self.non_null_values),
+            },
+            Some((Function::Coalesce, operands)) => operands.iter().any(|it| self.is_never_null(it)),
+            Some((Function::Case, operands)) => {
+                operands.iter().skip(1).step_by(2).chain(operands.last()).all(|it| self.is_never_null(it))
+            }
+            Some((Function::IsNull | Function::IsDistinctFrom, _)) => true,
+            Some((function, operands)) => {
+                (function.is_cast() && operands[0].data_type != DataType::Jsonb
+                    || matches!(function, Function::Compare(_) | Function::Not)
+                    || matches!(function.get_name(), "+" | "-" | "*" | "||"))
+                    && operands.iter().all(|it| self.is_never_null(it))
+            }
+        }
+    }
+
     fn get_effect(&self, variable: Variable) -> Effect {
         self.effects.get(&variable).copied().unwrap_or_default()
     }
@@ -375,6 +412,13 @@ impl ClaimAnalysis {
         for variable in variables {
             self.effects.insert(variable, effect.max(self.get_effect(variable)));
         }
+    }
+}
+
+fn has_one_row(item: &Item) -> bool {
+    match item {
+        Item::MaxOneRow(input) => input.predicates.is_empty() && input.items.iter().all(has_one_row),
+        _ => item.is_never_empty(),
     }
 }
 

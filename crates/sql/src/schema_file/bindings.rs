@@ -1,10 +1,10 @@
 //! PostgreSQL binds the names of a view, a policy or a parsed function body when it is declared, and the binder against
-//! the end of the file. Refuses the file if a name of such a definition could mean something else there.
+//! the end of the file. The binder hides later columns itself. This refuses the file if another name could mean something else.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use livejoin_data::{DataType, Definitions, FunctionDefinition, ViewDefinition, is_builtin_function, truncate_name};
+use livejoin_data::{ColumnAddition, DataType, FunctionDefinition, is_builtin_function};
 use sqlparser::tokenizer::Location;
 
 use super::objects::{NameScope, ObjectId};
@@ -18,6 +18,8 @@ pub(super) struct Binding {
     pub text: DefinitionText,
     /// False for a string body, whose names PostgreSQL resolves at each call.
     pub is_parsed: bool,
+    /// The number of column additions before it.
+    pub addition_count: usize,
     /// The first relation and function that each unqualified word found.
     pub objects: Vec<ObjectId>,
     pub types: Vec<(String, DataType)>,
@@ -25,18 +27,10 @@ pub(super) struct Binding {
     pub overloads: BTreeSet<(Vec<String>, usize, ObjectId)>,
 }
 
-/// The columns that a statement appends to an existing table or view.
-pub(super) struct AddedColumns {
-    pub location: Location,
-    pub relation: ObjectId,
-    /// `None` if any name is possible.
-    pub names: Option<BTreeSet<String>>,
-}
-
 /// The statements that can change what a definition means.
 #[derive(Default)]
 pub(super) struct Changes {
-    pub added_columns: Vec<AddedColumns>,
+    pub column_additions: Vec<ColumnAddition>,
     pub skipped_statements: Vec<SkippedStatement>,
     /// The part of the file that `pg_dump` wrote. It prints each name so that it is unambiguous in the whole database.
     pub dump_range: Option<Range<Location>>,
@@ -52,43 +46,37 @@ impl Changes {
         self.dump_range.as_ref().is_some_and(|range| range.contains(&location))
     }
 
-    /// Records the columns that `view` may have in addition to those of `previous`, which it replaces.
-    pub fn replace_view(&mut self, location: Location, previous: &ViewDefinition, view: &ViewDefinition) {
-        let [previous_names, names] = [previous, view].map(|it| DefinitionText::new(&it.query).list_result_names());
-        let previous_count = previous_names.map_or(0, |names| names.len());
-        if names.as_ref().is_none_or(|names| names.len() > previous_count) {
-            let listed_names = view.column_names.iter().skip(previous_count).map(|it| truncate_name(it).to_owned());
-            let names =
-                names.map(|names| names.into_iter().skip(previous_count).flatten().chain(listed_names).collect());
-            self.added_columns.push(AddedColumns { location, relation: ObjectId::new_relation(&view.name), names });
-        }
+    /// Returns the number of column additions that follow the definition of `binding`, if they are invisible to it.
+    pub fn count_later_additions(&self, binding: &Binding) -> usize {
+        if binding.is_parsed { self.column_additions.len() - binding.addition_count } else { 0 }
     }
 
-    /// `policy_table` is in the scope of the text without being named.
-    pub fn check_columns(&self, binding: &Binding, policy_table: Option<&ObjectId>, all: &Definitions) -> Result<()> {
-        let Binding { location, text, .. } = binding;
-        for added in self.added_columns.iter().filter(|it| binding.is_parsed && it.location > *location) {
-            let name = &added.relation.name;
-            // A function that returns the relation's row has its columns.
-            let functions = all.functions.iter().filter(|it| DefinitionText::new(&it.return_type).has_name(name));
-            for source in functions.map(|it| truncate_name(&it.name.name)).chain([name.as_str()]) {
-                let is_in_scope = source == name && policy_table == Some(&added.relation);
-                let line = added.location.line;
-                if text.uses_all_columns(source, is_in_scope) {
-                    bail!(
-                        *location,
-                        "this definition uses all columns of \"{source}\", but not those that line {line} adds; list \
-                         its columns, or declare it after that line"
-                    );
-                }
-                let captures_name = |names: &BTreeSet<String>| !names.is_disjoint(&text.list_unqualified_names());
-                if text.has_name(source) && added.names.as_ref().is_none_or(captures_name) {
-                    bail!(
-                        *location,
-                        "a name in this definition could refer to a column that line {line} adds to \"{source}\"; \
-                         declare the definition after that line"
-                    );
-                }
+    /// Fails if the text of a query could use an operator of the file, or one of `functions` instead of a built-in one.
+    pub fn check_query(
+        &self,
+        text: &DefinitionText,
+        functions: &[&FunctionDefinition],
+        location: Location,
+    ) -> Result<()> {
+        for statement in &self.skipped_statements {
+            if let Effect::Operator(symbol) = &statement.effect
+                && (text.has_symbol(symbol) || text.has_implicit_operator(symbol))
+            {
+                let line = statement.location.line;
+                bail!(
+                    location,
+                    "this query could use the operator {symbol} at line {line} of schema.sql, which is not supported"
+                );
+            }
+        }
+        for function in functions.iter().filter(|it| is_builtin_function(&it.name.name) && text.has_name(&it.name.name))
+        {
+            let name = &function.name.name;
+            let can_call = |(parts, count): &(Vec<String>, usize)| {
+                parts.len() == 1 && function.name.is_named(parts) && accepts_argument_count(function, *count)
+            };
+            if text.list_calls().iter().any(can_call) {
+                bail!(location, "function {name} is both built-in and user-defined; qualify it with its schema");
             }
         }
         Ok(())

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
-    Definitions, FunctionDefinition, ObjectName, Policy, Restriction, Subscriber, ViewDefinition, truncate_name,
+    ColumnAddition, Definitions, FunctionDefinition, ObjectName, Policy, Restriction, Subscriber, ViewDefinition,
+    truncate_name,
 };
 use sqlparser::tokenizer::{Location, Token};
 
@@ -16,6 +17,11 @@ use super::skipped::Effect;
 use super::text::DefinitionText;
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, format_tokens, is_parsed_body, tokenize_without_whitespace};
+
+/// Supabase creates these with default privileges, so a file that mentions no privilege relies on those.
+const SUPABASE_ROLES: &[&str] = &["anon", "authenticated", "service_role"];
+/// The schemas whose relations those default privileges cover.
+const SUPABASE_SCHEMAS: &[&str] = &["public", "storage"];
 
 struct Declared<T> {
     definition: T,
@@ -35,6 +41,8 @@ pub(super) struct DeclaredDefinitions {
     views: BTreeMap<ObjectId, Declared<ViewDefinition>>,
     functions: BTreeMap<ObjectId, Declared<FunctionDefinition>>,
     policies: Vec<Declared<DeclaredPolicy>>,
+    /// Those of the replaced views, by their index in the column additions.
+    replaced_bindings: BTreeMap<usize, Binding>,
     /// The tables with row level security, and those whose policies apply to their owner too.
     secured_tables: BTreeSet<ObjectId>,
     forced_tables: BTreeSet<ObjectId>,
@@ -186,7 +194,15 @@ impl DeclaredDefinitions {
             let candidates = named.filter(|id| accepts_argument_count(&self.functions[*id].definition, argument_count));
             overloads.extend(candidates.map(|id| (parts.clone(), argument_count, id.clone())));
         }
-        Binding { location, text, is_parsed, objects, types, overloads }
+        Binding {
+            location,
+            text,
+            is_parsed,
+            addition_count: self.changes.column_additions.len(),
+            objects,
+            types,
+            overloads,
+        }
     }
 
     fn find_visible(&self, kind: ObjectKind, name: &str, scope: NameScope<'_>) -> Option<&ObjectId> {
@@ -237,13 +253,18 @@ impl DeclaredDefinitions {
         cursor.consume_any(&check_options);
         self.access_errors.extend(cursor.expect_end("\";\"").err());
         let (id, binding) = (ObjectId::new_relation(&name), self.create_binding(location, &query, true, scope));
-        let definition =
-            ViewDefinition { name, column_names, query, owner: (!is_invoker).then(|| OWNER_ROLE.to_owned()) };
+        let definition = ViewDefinition {
+            name,
+            column_names,
+            query,
+            owner: (!is_invoker).then(|| OWNER_ROLE.to_owned()),
+            later_addition_count: 0,
+        };
         self.create_object(id.clone());
-        if let Some(previous) = self.views.get(&id) {
-            self.changes.replace_view(location, &previous.definition, &definition);
+        if let Some(previous) = self.views.insert(id, Declared { definition, binding }) {
+            self.replaced_bindings.insert(self.changes.column_additions.len(), previous.binding);
+            self.changes.column_additions.push(ColumnAddition::View(previous.definition));
         }
-        self.views.insert(id, Declared { definition, binding });
         Ok(())
     }
 
@@ -356,7 +377,7 @@ impl DeclaredDefinitions {
         let is_restrictive = read_switch(&mut cursor, "as restrictive", "as permissive") == Some(true);
         let is_for_select = !cursor.consume_any(&["for insert", "for update", "for delete"]);
         cursor.consume_any(&["for select", "for all"]);
-        let policy = Policy { name, is_restrictive, condition: String::new() };
+        let policy = Policy { name, is_restrictive, condition: String::new(), later_addition_count: 0 };
         let mut definition = DeclaredPolicy { table, is_for_select, roles: vec![PUBLIC_ROLE.to_owned()], policy };
         definition.read_clauses(cursor, &self.roles)?;
         let binding = self.create_binding(location, &definition.policy.condition, true, scope);
@@ -405,13 +426,11 @@ impl DeclaredDefinitions {
         let functions = Vec::from_iter(functions.map(|((id, it), function)| (id, function, it.binding.location)));
         let is_declared =
             |name: &str| self.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema && it.name == name);
-        let views = self.views.values().map(|it| (&it.binding, None));
+        let views = self.views.values().map(|it| &it.binding);
         // The binder reads neither a function with a problem nor a policy for writes.
-        let bodies = self.functions.values().filter(|it| it.definition.problem.is_none()).map(|it| (&it.binding, None));
+        let bodies = self.functions.values().filter(|it| it.definition.problem.is_none()).map(|it| &it.binding);
         let policies = self.policies.iter().filter(|it| it.definition.is_for_select);
-        for (binding, table) in views.chain(bodies).chain(policies.map(|it| (&it.binding, Some(&it.definition.table))))
-        {
-            self.changes.check_columns(binding, table, definitions)?;
+        for binding in views.chain(bodies).chain(policies.map(|it| &it.binding)) {
             self.changes.check_skipped_statements(binding, is_declared)?;
             binding.check_calls(&functions, &self.changes)?;
             binding.check_types(scope)?;
@@ -449,24 +468,32 @@ impl DeclaredDefinitions {
 
     pub fn build_definitions(&self, scope: NameScope<'_>, subscriber: Option<Subscriber>) -> Result<Definitions> {
         let mut definitions = Definitions::default();
-        for (id, Declared { definition: view, .. }) in &self.views {
+        for (index, mut addition) in self.changes.column_additions.iter().cloned().enumerate() {
+            if let ColumnAddition::View(view) = &mut addition {
+                view.later_addition_count = self.changes.count_later_additions(&self.replaced_bindings[&index]);
+            }
+            definitions.column_additions.push(addition);
+        }
+        for (id, Declared { definition: view, binding }) in &self.views {
             let owner = view.owner.as_ref().map(|_| self.get_reading_owner(id, subscriber.as_ref()));
             definitions.views.push(ViewDefinition {
                 name: self.update_visibility(id, &view.name, scope),
                 owner,
+                later_addition_count: self.changes.count_later_additions(binding),
                 ..view.clone()
             });
         }
-        for (id, Declared { definition: function, .. }) in &self.functions {
+        for (id, Declared { definition: function, binding }) in &self.functions {
             let owner = function.owner.as_ref().map(|_| self.get_reading_owner(id, subscriber.as_ref()));
             let name = self.update_visibility(id, &function.name, scope);
-            definitions.functions.push(FunctionDefinition { name, owner, ..function.clone() });
+            let later_addition_count = self.changes.count_later_additions(binding);
+            definitions.functions.push(FunctionDefinition { name, owner, later_addition_count, ..function.clone() });
         }
         let Some(subscriber) = subscriber else { return Ok(definitions) };
         self.access_errors.first().cloned().map_or_else(|| self.check_bindings(&definitions, scope), Err)?;
-        // A file that neither creates the role nor mentions a privilege says nothing about privileges.
-        let has_privileges =
-            self.privileges.has_changes || self.roles.get_attributes(truncate_name(&subscriber.role)).is_created;
+        let has_privileges = !SUPABASE_ROLES.contains(&subscriber.role.as_str())
+            || self.privileges.has_changes
+            || self.roles.get_attributes(truncate_name(&subscriber.role)).is_created;
         let owners =
             definitions.views.iter().map(|it| &it.owner).chain(definitions.functions.iter().map(|it| &it.owner));
         for role in BTreeSet::from_iter(owners.flatten().chain([&subscriber.role]).cloned()) {
@@ -475,11 +502,23 @@ impl DeclaredDefinitions {
         Ok(Definitions { subscriber: Some(subscriber), ..definitions })
     }
 
+    fn build_policy(&self, Declared { definition, binding }: &Declared<DeclaredPolicy>) -> Policy {
+        Policy { later_addition_count: self.changes.count_later_additions(binding), ..definition.policy.clone() }
+    }
+
+    pub fn has_definitions(&self) -> bool {
+        !(self.views.is_empty() && self.functions.is_empty() && self.policies.is_empty())
+    }
+
     fn add_restrictions(&self, definitions: &mut Definitions, role: &str, has_privileges: bool, scope: NameScope<'_>) {
         let (groups, attributes) = (self.roles.list_groups(role), self.roles.get_attributes(truncate_name(role)));
-        let is_limited = has_privileges && role != OWNER_ROLE && !attributes.is_superuser;
+        let is_limited = |object: &ObjectId| {
+            let is_granted = !has_privileges
+                && (object.kind != ObjectKind::Relation || SUPABASE_SCHEMAS.contains(&&*object.schema_name));
+            !is_granted && role != OWNER_ROLE && !attributes.is_superuser
+        };
         let find_columns =
-            |object: &ObjectId| self.privileges.find_permitted_columns(object, &groups).filter(|_| is_limited);
+            |object: &ObjectId| self.privileges.find_permitted_columns(object, &groups).filter(|_| is_limited(object));
         let lacks_usage = |object: &ObjectId| find_columns(&ObjectId::new_schema(&object.schema_name)).is_some();
         for (id, function) in self.functions.keys().zip(&mut definitions.functions) {
             function.denied_roles.extend(find_columns(id).map(|_| role.to_owned()));
@@ -491,7 +530,7 @@ impl DeclaredDefinitions {
             let is_exempt = attributes.is_superuser
                 || attributes.bypasses_policies
                 || is_owner && !self.forced_tables.contains(&id);
-            let policies = self.policies.iter().map(|it| &it.definition).filter(|it| {
+            let policies = self.policies.iter().filter(|Declared { definition: it, .. }| {
                 it.table == id
                     && it.is_for_select
                     && !it.policy.condition.is_empty()
@@ -503,7 +542,7 @@ impl DeclaredDefinitions {
                 lacks_schema_usage: lacks_usage(&id),
                 readable_columns: find_columns(&id),
                 policies: (self.secured_tables.contains(&id) && !is_exempt)
-                    .then(|| policies.map(|it| it.policy.clone()).collect()),
+                    .then(|| policies.map(|it| self.build_policy(it)).collect()),
             };
             if restriction.policies.is_some()
                 || restriction.readable_columns.is_some()

@@ -23,11 +23,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use livejoin_data::{
-    Collations, DataType, Definitions, EnumType, Names, Schema, Subscriber, UnsupportedObject, truncate_name,
+    Collations, ColumnAddition, DataType, Definitions, EnumType, FunctionDefinition, Names, Schema, Subscriber,
+    UnsupportedObject, truncate_name,
 };
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Whitespace};
 
-use self::bindings::AddedColumns;
 pub(crate) use self::evolution::build_schema;
 pub use self::evolution::check_stream_count;
 use self::names::DeclaredNames;
@@ -35,8 +35,10 @@ use self::objects::{NameScope, ObjectId, ObjectKind};
 use self::settings::Session;
 use self::skipped::{Effect, SkippedStatement};
 use self::table::{ColumnType, INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
+use self::text::DefinitionText;
 use crate::error::{Result, SqlError, bail};
-use crate::tokens::{Cursor, tokenize_text};
+use crate::names::parse_name;
+use crate::tokens::{Cursor, tokenize_text, tokenize_without_whitespace};
 use crate::type_name::{UserTypes, index_user_types};
 
 #[rustfmt::skip]
@@ -88,13 +90,18 @@ impl SchemaFile {
         let mut file = Self { declared_names, ..Self::default() };
         let tokens = tokenize_text(text)?;
         file.definitions.changes.dump_range = find_dump_range(&tokens);
+        let mut connections = list_connections(&tokens).into_iter().peekable();
         let tokens = strip_meta_commands(tokens, &mut file.definitions.access_errors);
         let mut cursor = Cursor::new(&tokens);
         while !cursor.is_empty() {
+            while let Some(location) = connections.next_if(|location| *location < cursor.get_location()) {
+                file.apply_connection(location)?;
+            }
             let statement = read_statement(&mut cursor);
             file.apply_statement(statement)?;
             file.warnings.extend(unenforced::list_unenforced_clauses(statement)?);
         }
+        connections.try_for_each(|location| file.apply_connection(location))?;
         file.tables.retain(|table| !file.partition_parents.contains_key(&table.name));
         while let Some((name, parent)) = file.partition_parents.iter().find(|(name, parent)| {
             file.row_security_tables.contains_key(*name) && !file.row_security_tables.contains_key(*parent)
@@ -108,6 +115,18 @@ impl SchemaFile {
         }
         file.warnings.extend(file.tables.iter().flat_map(unenforced::list_computed_defaults));
         Ok(file)
+    }
+
+    /// Applies `\connect`, which starts a session. The objects that precede it may be in another database.
+    fn apply_connection(&mut self, location: Location) -> Result<()> {
+        if self.definitions.privileges.has_changes
+            || self.definitions.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema)
+        {
+            let message = "\\connect is supported only before the first table, view, function and privilege; remove it";
+            self.definitions.access_errors.push(SqlError::new(location, message));
+        }
+        let statements = ["COMMIT", "RESET SESSION AUTHORIZATION", "RESET ROLE", "RESET ALL"];
+        statements.into_iter().try_for_each(|sql| self.apply_statement(Cursor::new(&tokenize_without_whitespace(sql)?)))
     }
 
     fn index_types_with_default(&self) -> UserTypes {
@@ -152,6 +171,18 @@ impl SchemaFile {
     pub fn build_definitions(&self, subscriber: Option<Subscriber>) -> Result<Definitions> {
         let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
         self.definitions.build_definitions(scope, subscriber)
+    }
+
+    /// Fails if the query with `tokens` could use a user-defined operator, or an overload of a built-in function.
+    pub fn check_query(&self, tokens: Vec<TokenWithSpan>, definitions: &Definitions, location: Location) -> Result<()> {
+        let scope = NameScope { names: &self.declared_names, user_types: &self.user_types };
+        let can_apply = |function: &&FunctionDefinition| {
+            !function.parameters.iter().any(|it| {
+                it.default.is_none() && parse_name(&it.type_name).is_some_and(|parts| scope.is_foreign_type(&parts))
+            })
+        };
+        let functions = Vec::from_iter(definitions.functions.iter().filter(can_apply));
+        self.definitions.changes.check_query(&DefinitionText::from_tokens(tokens), &functions, location)
     }
 
     pub fn get_names(&self) -> &Names {
@@ -358,9 +389,12 @@ impl SchemaFile {
                 let previous_names = self.tables[index].list_declared_names();
                 self.tables[index].apply_action(action, &self.user_types)?;
                 let names = &self.tables[index].list_declared_names() - &previous_names;
-                if let Some(relation) = relation.clone().filter(|_| !names.is_empty()) {
-                    let names = Some(names.iter().map(|name| truncate_name(name).to_owned()).collect());
-                    self.definitions.changes.added_columns.push(AddedColumns { location, relation, names });
+                if !names.is_empty() && self.definitions.has_definitions() {
+                    let column_names = names.iter().map(|name| truncate_name(name).to_owned()).collect();
+                    self.definitions
+                        .changes
+                        .column_additions
+                        .push(ColumnAddition::Table { key: name.clone(), column_names });
                 }
             }
         }
@@ -401,6 +435,14 @@ fn find_dump_range(tokens: &[TokenWithSpan]) -> Option<Range<Location>> {
         })
     };
     Some(find_comment("PostgreSQL database dump")?..find_comment("PostgreSQL database dump complete")?)
+}
+
+/// Returns the location of each `\connect`.
+fn list_connections(tokens: &[TokenWithSpan]) -> Vec<Location> {
+    let is_connection = |pair: &&[TokenWithSpan]| {
+        pair[0].token == Token::Backslash && Cursor::new(&pair[1..]).starts_with_any(&["connect", "c"])
+    };
+    tokens.windows(2).filter(is_connection).map(|pair| pair[0].span.start).collect()
 }
 
 /// Fails if a missing semicolon hides one of `hidden_statements` in the statement at `cursor`.

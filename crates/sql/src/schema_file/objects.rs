@@ -76,6 +76,12 @@ pub(super) struct NameScope<'a> {
 }
 
 impl NameScope<'_> {
+    /// Returns whether `parts` names a type of the file or of an extension that no supported value has or is converted to.
+    pub fn is_foreign_type(self, parts: &[String]) -> bool {
+        let is_declared = self.names.names.types.iter().any(|it| it.is_named(parts));
+        (is_declared || parts.len() > 1 && parts[0] != "pg_catalog") && !self.user_types.contains_key(&parts.join("."))
+    }
+
     /// Returns those of `objects` that `parts` can refer to, in the order of the search path.
     pub fn list_named<'o>(
         self,

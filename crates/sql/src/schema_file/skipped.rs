@@ -60,7 +60,13 @@ pub(super) fn read_effect(mut cursor: Cursor<'_>, is_creation: bool, scope: Name
     } else if cursor.consume_keywords("operator") {
         let name = cursor.read_until(|rest| rest.peek_token() == &Token::LParen).tokens;
         let symbol = name.rsplit(|it| it.token == Token::Period).next().unwrap_or_default();
-        is_creation.then(|| Effect::Operator(symbol.iter().map(|it| it.token.to_string()).collect()))
+        let has_foreign_operand = cursor.read_list().unwrap_or_default().into_iter().any(|mut option| {
+            option.consume_any(&["leftarg", "rightarg"])
+                && option.consume_token(&Token::Eq)
+                && option.read_name_parts().is_ok_and(|parts| scope.is_foreign_type(&parts))
+        });
+        (is_creation && !has_foreign_operand)
+            .then(|| Effect::Operator(symbol.iter().map(|it| it.token.to_string()).collect()))
     } else if cursor.consume_keywords("cast") {
         let mut is_supported = || {
             cursor.read_token();

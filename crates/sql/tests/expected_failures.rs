@@ -1,0 +1,97 @@
+//! Open bugs of guards and of `schema.sql`. Each test asserts the correct behavior, and is expected to fail.
+
+use livejoin_data::Schema;
+use livejoin_sql::{Application, ApplicationSource};
+
+const SCHEMA: &str = "CREATE TABLE projects (id int PRIMARY KEY, owner_id text);
+    CREATE TABLE issues (id int PRIMARY KEY, project_id int REFERENCES projects, title varchar);";
+const GUARD: &str = "-- name: is_owner\nSELECT 1 FROM projects WHERE id = :id AND owner_id = :jwt_sub;";
+const ROLE_CONFIG: &str = "[row_level_security]\nrole = 'authenticated'";
+
+/// Returns false if the application is refused with a message that has `expected_cause`.
+fn is_accepted(statements: &str, query: &str, config_toml: &str, expected_cause: &str) -> bool {
+    let source = ApplicationSource {
+        schema_sql: format!("{SCHEMA} {statements}"),
+        queries_sql: format!("-- name: result\n{query}"),
+        config_toml: Some(config_toml.to_owned()),
+    };
+    let Err(error) = Application::compile(&source, None) else { return true };
+    assert!(error.message.contains(expected_cause), "{error}");
+    false
+}
+
+#[test]
+#[should_panic(expected = "U28: ")]
+fn refuse_a_guarded_query_that_joins_a_column_of_another_meaning() {
+    let query = "-- allow: is_owner\nSELECT title FROM projects p JOIN issues i ON i.id = p.id WHERE p.id = :id";
+    assert!(!is_accepted("", &format!("{query};\n{GUARD}"), "", "join"), "U28: any column joins a table");
+}
+
+#[test]
+#[should_panic(expected = "U28: ")]
+fn refuse_a_guarded_query_that_joins_by_an_inequality() {
+    let query = "-- allow: is_owner\nSELECT title FROM projects p JOIN issues ON project_id <> p.id WHERE p.id = :id";
+    assert!(!is_accepted("", &format!("{query};\n{GUARD}"), "", "join"), "U28: any comparison joins a table");
+}
+
+#[test]
+#[should_panic(expected = "E11: ")]
+fn refuse_a_stored_unrestricted_query_of_a_table_whose_policies_are_replaced() {
+    let source = ApplicationSource {
+        schema_sql: format!("{SCHEMA} ALTER TABLE issues ENABLE ROW LEVEL SECURITY"),
+        queries_sql: "-- name: result\nSELECT title FROM issues WHERE project_id = :jwt_project".to_owned(),
+        config_toml: Some("[row_level_security]\nreplaced_by_queries = ['issues']".to_owned()),
+    };
+    // `540a432` deploys the query with this condition.
+    let stored = String::from_utf8(Application::compile(&source, None).unwrap().encode()).unwrap();
+    let stored = stored.replace("project_id = :jwt_project", ":jwt_project::int IS NOT NULL");
+    let application = Application::decode(stored.as_bytes()).unwrap();
+    assert!(application.get_query("result").is_err(), "E11: the stored application lacks replaced_by_queries");
+}
+
+#[test]
+#[should_panic(expected = "U29: ")]
+fn refuse_a_table_without_a_grant_to_a_role_that_has_a_name_of_supabase() {
+    let is_readable = is_accepted("", "SELECT id FROM issues", ROLE_CONFIG, "permission denied");
+    assert!(!is_readable, "U29: the default privileges of Supabase are assumed");
+}
+
+#[test]
+#[should_panic(expected = "T402: ")]
+fn refuse_a_view_with_a_user_defined_operator_without_a_subscriber_role() {
+    let statements = "CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = is_equal);
+        CREATE VIEW drafts AS SELECT id FROM issues WHERE title = 'draft'";
+    assert!(!is_accepted(statements, "SELECT id FROM drafts", "", "operator"), "T402: the built-in operator is used");
+}
+
+#[test]
+#[should_panic(expected = "T901: ")]
+fn accept_a_grant_on_a_function_that_was_declared_with_the_type_of_a_column() {
+    let statements = "CREATE FUNCTION f(id issues.id%TYPE) RETURNS int RETURN 1;
+        GRANT EXECUTE ON FUNCTION f(integer) TO authenticated";
+    assert!(is_accepted(statements, "SELECT 1 AS one", ROLE_CONFIG, "spell them"), "T901: %TYPE is not resolved");
+}
+
+#[test]
+#[should_panic(expected = "T902: ")]
+fn accept_a_percentage_of_counts_with_an_optional_claim() {
+    let query = "-- default: :jwt_sub = NULL
+        SELECT 100 * count(*) FILTER (WHERE owner_id = :jwt_sub) / count(*) AS percentage FROM projects";
+    assert!(is_accepted("", query, "", "a token without claim"), "T902: a division counts as a redaction");
+}
+
+#[test]
+#[should_panic(expected = "T704: ")]
+fn keep_the_json_key_of_a_set_function_until_the_upgrade_is_finalized() {
+    let function =
+        "CREATE FUNCTION list_ids() RETURNS TABLE (item_id int) LANGUAGE sql STABLE AS 'SELECT id FROM issues'";
+    let source = ApplicationSource { schema_sql: format!("{SCHEMA} {function}"), ..ApplicationSource::default() };
+    let schema =
+        Schema { cluster_version: 12, ..Schema::clone(Application::compile(&source, None).unwrap().get_schema()) };
+    let queries_sql = "-- name: result\nSELECT json_agg(x) FROM (SELECT list_ids() AS number) x";
+    // A refusal would prevent the stall too.
+    let Ok(application) = Application::compile_queries(schema, queries_sql) else { return };
+    let plan = application.list_queries()[0].explain(application.get_schema());
+    assert!(plan.contains("'number'") != plan.contains("'item_id'"), "{plan}");
+    assert!(plan.contains("'item_id'"), "T704: the plan has another JSON key than in 540a432");
+}
