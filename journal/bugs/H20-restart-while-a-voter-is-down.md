@@ -30,4 +30,4 @@ second, where they overwrite an acknowledged commit. Five voters would allow it,
 **Cost.** One fsync at a stop.
 
 **A variant (T802),** found by an independent model that tested the fix of T5: two voters that get SIGTERM together cannot restart while the third is down. A witness confirms a clean stop only
-after its own recovery, since both disks may be old copies.
+after its own recovery, since both disks may be old copies. The expected failure is `commit_after_two_voters_stop_together_while_the_third_is_down`.

@@ -13,3 +13,4 @@ uses a WAL sender for that, and gives up after 5 s. It used to take a failed tes
 `renew_the_leases_of_a_snapshot_that_waits_for_a_lock` and `notice_a_blocked_session_during_a_fetch_while_no_connection_is_free`.
 
 **Cost.** A pause or partition of 10 s repeats a running snapshot. Over a Unix socket, a backend that is blocked on its socket is ended only by a successor.
+The expected failure is `alter_a_table_beside_a_paused_source_on_a_unix_socket`.

@@ -11,3 +11,4 @@
 **Tests.** `delay_only_the_checks_that_exceed_the_budget` and `delay_briefly_after_a_single_slow_check`.
 
 **Cost.** With such a catalog, a commit waits up to 0.7 s instead of 0.1 s. A check of over 70 ms still exceeds the budget, since the promised delivery within 2 s comes first.
+The expected failure is `keep_the_budget_with_checks_of_200_ms`.

@@ -12,3 +12,4 @@ Shorter socket timeouts were rejected: without a standby, they would only discar
 **Tests.** `hand_over_when_the_active_source_is_cut_off_from_postgres`.
 
 **Cost.** A partition of about 5 s now causes a handover. During a snapshot, the timeouts of the sockets still decide.
+The expected failure is `hand_over_when_the_active_source_is_cut_off_during_a_snapshot`.

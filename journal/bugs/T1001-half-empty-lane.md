@@ -6,4 +6,4 @@
 
 **Cause,** not traced. The operators' tables grow by doubling, so a rebuild above half of the rows reaches the same capacity.
 
-**Test.** None.
+**Test.** None. The dataflow's `row_capacity` does not show it: after 24 of 50 views are closed and the lane is rebuilt, it equals that of 26 new views. A test must count allocated bytes.

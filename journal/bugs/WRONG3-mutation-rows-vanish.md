@@ -10,8 +10,9 @@
 a copy until then, so the query need not wait, and a cluster of mixed versions stays exact. The system row lists all partitions, and expiry deletes each. Backups include the streams.
 A fork keeps the application but discards the copies, so the simulated primary lets the query wait across such a fork, and copies them again. That needs cluster version 13.
 
-**What remains.** By reading the code: with PostgreSQL, a failover that loses commits back to before such a deploy discards the copies too, and nothing writes them again.
+**What remains.** With PostgreSQL, a failover that loses commits back to before such a deploy discards the copies too, and nothing writes them again.
 Surviving mutations from the 5 minutes before that deploy then lack their rows, and a client that still waits for one gets `outcome_unknown`.
+The expected failure is `list_the_surviving_mutations_after_a_failover_to_before_a_change_of_the_partition_count`.
 
 **Rejected.** A fixed count for that table: a log that starts with one partition would keep all clients on one pair of engines.
 

@@ -90,3 +90,23 @@ fn hand_over_when_the_active_source_is_cut_off_from_postgres() {
     assert!(started_at.elapsed() < RECOVERY_TIMEOUT, "the commit arrived after {:?}", started_at.elapsed());
     proxy.drops_traffic.store(false, Ordering::SeqCst);
 }
+
+#[test]
+#[should_panic(expected = "PG8: the timeouts of the sockets decide the handover during a snapshot")]
+fn hand_over_when_the_active_source_is_cut_off_during_a_snapshot() {
+    let (database, proxy) = (Database::start(SCHEMA), Arc::<ProxyState>::default());
+    let url = format!("postgresql://postgres@{}/postgres", start_proxy(database.port.get_address(), proxy.clone()));
+    let script = Script::attach(database, Cluster::start(&url, QUERY, SMALL_CLUSTER), QUERY);
+    let _standby = start_standby(&script);
+    proxy.expected_statements.lock().unwrap().push("DECLARE snapshot");
+    script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items");
+    script.cluster.wait_until("the snapshot is cut off", || proxy.drops_traffic.load(Ordering::SeqCst));
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    script.database.execute("INSERT INTO items VALUES (1, 1)");
+    script.cluster.wait_until("the commit or its deadline arrives", || {
+        !script.recorder.get_rows().is_empty() || Instant::now() >= deadline
+    });
+    let is_in_time = Instant::now() < deadline;
+    proxy.drops_traffic.store(false, Ordering::SeqCst);
+    assert!(is_in_time, "PG8: the timeouts of the sockets decide the handover during a snapshot");
+}

@@ -391,6 +391,30 @@ fn assume_a_reverted_role_attribute_after_seconds_without_a_check() {
     history.check_results();
 }
 
+/// One round with a pause below 2 s shows the bug.
+#[test]
+#[should_panic(expected = "LEAK6: a role attribute that is reverted between two checks is not applied")]
+fn apply_a_role_attribute_that_is_reverted_between_two_checks() {
+    let mut history = History::start("livejoin", Release::Current);
+    for _ in 0..30 {
+        let mut restricted_rows = Rows::new();
+        history.run_backlog(Recovery::Resume, |history| {
+            history.toggle_migration(ROLE_ATTRIBUTE);
+            restricted_rows = history.get_newest_results()[1].clone().unwrap();
+            history.update_rows();
+            history.toggle_migration(ROLE_ATTRIBUTE);
+        });
+        history.wait_for_results();
+        // Only commits without the attribute have this title.
+        history.recorders[1].check_rows(|rows| {
+            assert!(
+                rows.first() != restricted_rows.first() || *rows == restricted_rows,
+                "LEAK6: a role attribute that is reverted between two checks is not applied"
+            );
+        });
+    }
+}
+
 #[test]
 fn publish_no_version_of_a_query_that_a_reverted_role_attribute_denied_within_the_migration_timeout() {
     let mut history =

@@ -3,6 +3,9 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -86,7 +89,7 @@ fn list_source_cases(faults: [Fault; 2]) -> Vec<Case> {
 #[derive(Default)]
 pub struct ProxyState {
     /// The parts of statements that have yet to be sent, in reverse order.
-    expected_statements: Mutex<Vec<&'static str>>,
+    pub expected_statements: Mutex<Vec<&'static str>>,
     process_to_pause: Mutex<Option<Value>>,
     has_fault: AtomicBool,
     pub drops_traffic: AtomicBool,
@@ -257,6 +260,47 @@ fn check_fast_shutdown(server: &TestPostgres) {
 fn alter_a_table_beside_a_paused_or_lost_source() {
     let (mut fixtures, _server) = start_cases(list_source_cases([Fault::PauseSource, Fault::DropTraffic]));
     map_concurrently(&mut fixtures, |fixture| fixture.check_migration(true));
+}
+
+/// Returns an address whose connections continue to the Unix socket `path`.
+fn start_unix_forwarder(path: PathBuf) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut server) = UnixStream::connect(&path) else { continue };
+            let (mut request_reader, mut request_writer) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            client.set_nodelay(true).unwrap();
+            std::thread::spawn(move || {
+                _ = std::io::copy(&mut request_reader, &mut request_writer);
+                _ = request_writer.shutdown(Shutdown::Both);
+            });
+            std::thread::spawn(move || {
+                _ = std::io::copy(&mut server, &mut client);
+                _ = client.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    address
+}
+
+#[test]
+#[should_panic(expected = "PG1: a backend that is blocked on a Unix socket keeps its locks")]
+fn alter_a_table_beside_a_paused_source_on_a_unix_socket() {
+    // The server may run as another user.
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(directory.path(), PermissionsExt::from_mode(0o777)).unwrap();
+    let settings = [("wal_level", "logical"), ("unix_socket_directories", directory.path().to_str().unwrap())];
+    let server = TestPostgres::start_with_settings(&settings);
+    let port = query_integer(&mut server.connect(), "SHOW port");
+    let address = start_unix_forwarder(directory.path().join(format!(".s.PGSQL.{port}")));
+    let (rows_sql, statements) = (LARGE_ROWS_SQL, &["FROM snapshot"]);
+    let case = Case { rows_sql, trigger_sql: RELOAD_SQL, statements, fault: Fault::PauseSource };
+    let mut fixture = Fixture::start(case, "unix", address, &server);
+    fixture.inject_fault();
+    let sql = format!("SET lock_timeout = {}; ALTER TABLE items ADD extra text", RELEASE_TIMEOUT.as_millis());
+    let result = fixture.client.batch_execute(&sql);
+    assert!(result.is_ok(), "PG1: a backend that is blocked on a Unix socket keeps its locks: {result:?}");
 }
 
 #[test]

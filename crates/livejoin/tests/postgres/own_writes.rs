@@ -269,6 +269,33 @@ fn list_the_mutations_from_before_a_change_of_the_partition_count() {
 }
 
 #[test]
+#[should_panic(expected = "WRONG3: a failover discards the copies of mutation rows in their new partitions")]
+fn list_the_surviving_mutations_after_a_failover_to_before_a_change_of_the_partition_count() {
+    let mut failover = Failover::start();
+    (1..=4).for_each(|id| _ = commit_client_mutation(&failover.cluster, &failover.primary.server, id));
+    failover.primary.server.stop("fast");
+    failover.standby = failover.primary.server.create_disk_copy();
+    failover.primary.server.resume();
+    let Failover { cluster, primary, .. } = &failover;
+    commit_client_mutation(cluster, &primary.server, 5);
+    std::fs::write(cluster.get_path("livejoin.toml"), "[partitioning]\ncolumn = \"team_id\"\ncount = 37").unwrap();
+    let output = create_command(&cluster.get_path("")).args(["deploy", "--app", "."]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let timeline = commit_client_mutation(cluster, &primary.server, 6).timeline;
+    primary.server.stop("immediate");
+    failover.promote_standby();
+    failover.move_url();
+    failover.cluster.wait_for_timeline_above(timeline);
+    let version = commit_client_mutation(&failover.cluster, &failover.standby, 7);
+    assert_eq!(list_confirmed_ids(&failover.cluster, 5..=7, version), [7]);
+    assert_eq!(
+        list_confirmed_ids(&failover.cluster, 1..=4, version),
+        [1, 2, 3, 4],
+        "WRONG3: a failover discards the copies of mutation rows in their new partitions"
+    );
+}
+
+#[test]
 fn refuse_a_lost_commit_below_the_snapshot() {
     let mut failover = Failover::start();
     let lost = insert_row(&failover.primary.server, 1, 0);

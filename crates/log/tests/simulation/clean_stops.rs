@@ -41,6 +41,28 @@ fn commit_after_clean_restarts_while_another_voter_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "T802: two voters that stop together cannot restart while the third is down")]
+fn commit_after_two_voters_stop_together_while_the_third_is_down() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.crash_server(2);
+    cluster.wait_for_commits(20);
+    for index in 0..2 {
+        cluster.hosts[index].server.as_mut().unwrap().start_draining(&mut cluster.network.get_endpoint(index));
+    }
+    cluster.run_until(|cluster| cluster.hosts[..2].iter().all(|host| host.server.as_ref().unwrap().is_drained()));
+    (0..2).for_each(|index| cluster.crash_server(index));
+    cluster.run_for(500);
+    let head = cluster.model.get_head();
+    (0..2).for_each(|index| cluster.start_server(index).unwrap());
+    cluster.run_for(10_000);
+    assert_ne!(
+        cluster.model.get_head(),
+        head,
+        "T802: two voters that stop together cannot restart while the third is down"
+    );
+}
+
+#[test]
 fn commit_after_a_clean_restart_just_after_another_voter_has_fallen_silent() {
     for (silent_index, restarted_index) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
         for delay_ms in [20, 300] {

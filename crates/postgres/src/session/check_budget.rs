@@ -82,6 +82,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "PG11: slow checks take over a tenth of a core")]
+    fn keep_the_budget_with_checks_of_200_ms() {
+        let busy_ms = 200 * count_checks(200_000, 200_000);
+        // The first checks follow each other sooner.
+        assert!(
+            busy_ms <= 1000 + 200 * RECENT_CHECK_COUNT,
+            "PG11: slow checks take over a tenth of a core: {busy_ms} ms in 10 s"
+        );
+    }
+
+    #[test]
     fn delay_briefly_after_a_single_slow_check() {
         let now = Instant::now();
         let mut budget = CheckBudget::new(now);
