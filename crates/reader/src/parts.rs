@@ -58,6 +58,15 @@ struct BacklogFetch {
     progress_at: Instant,
 }
 
+/// A missing part with the time at which to ask for it again.
+#[derive(Clone, Copy)]
+struct Retry {
+    id: PartId,
+    deadline: Instant,
+    /// False as long as no replica could be asked.
+    is_requested: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Parts {
     /// The server that pushes each shard's parts.
@@ -68,8 +77,8 @@ pub(crate) struct Parts {
     named: VecDeque<PartId>,
     /// Missing parts with the time at which their record arrived.
     awaiting_push: Vec<(PartId, Instant)>,
-    /// Fetched parts with the time at which to ask again, in that order.
-    awaiting_fetch: VecDeque<(PartId, Instant)>,
+    /// In the order of their deadlines.
+    awaiting_fetch: VecDeque<Retry>,
     /// The time up to which retries have used their share of `RETRY_DELAY_PER_PART`.
     retries_charged_until: Option<Instant>,
     /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
@@ -95,8 +104,8 @@ impl Parts {
     pub fn handle_server_lost(&mut self, server_index: usize, now: Instant) {
         if self.backlog.keys().any(|id| self.fetches.contains(&(server_index, *id))) {
             // The next source answers in request order, and the oldest parts block the frontier.
-            self.awaiting_fetch.iter_mut().for_each(|(_, deadline)| *deadline = now);
-            self.awaiting_fetch.make_contiguous().sort_unstable();
+            self.awaiting_fetch.iter_mut().for_each(|retry| retry.deadline = now);
+            self.awaiting_fetch.make_contiguous().sort_unstable_by_key(|retry| retry.id);
         }
         self.shard_sources.iter_mut().filter(|source| **source == Some(server_index)).for_each(|source| *source = None);
         self.fetches.retain(|(index, _)| *index != server_index);
@@ -240,7 +249,7 @@ impl LogReader {
         }
         self.parts.charge_retries(unavailable.len() / REPLICA_COUNT, now);
         for id in unavailable.iter().filter(|id| self.parts.backlog.remove(id).is_some()) {
-            self.parts.awaiting_fetch.push_front((*id, now));
+            self.parts.awaiting_fetch.push_front(Retry { id: *id, deadline: now, is_requested: true });
         }
         for id in expired {
             for input in self.inputs.find_inputs(id.stream, |_| true) {
@@ -302,30 +311,31 @@ impl LogReader {
             (*named_at + push_timeout <= now && !is_queued())
                 || applied_index.is_none_or(|index| index >= id.record_index)
         };
-        let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
+        let unpushed_parts = awaiting_push.extract_if(.., is_push_overdue);
+        let mut due = Vec::from_iter(unpushed_parts.map(|(id, _)| Retry { id, deadline: now, is_requested: false }));
         let first_attempt_count = due.len();
         let get_origin = |id: PartId| (id.record_index, id.stream);
-        let groups = due.chunk_by(|left, right| get_origin(left.0) == get_origin(right.0));
+        let groups = due.chunk_by(|left, right| get_origin(left.id) == get_origin(right.id));
         let large_origins: FxHashSet<(u64, StreamId)> = groups
             .filter(|group| group.len() >= LARGE_STREAM_PART_COUNT_MIN)
-            .map(|group| get_origin(group[0].0))
+            .map(|group| get_origin(group[0].id))
             .collect();
-        let record_count = due.chunk_by(|left, right| left.0.record_index == right.0.record_index).count();
+        let record_count = due.chunk_by(|left, right| left.id.record_index == right.id.record_index).count();
         let has_backlog = self.prefers_throughput && fetches.len() > HEDGED_FETCH_COUNT_MAX;
         let retry_delay = if has_backlog { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
-        let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
+        let take_retry = || awaiting_fetch.pop_front_if(|retry| retry.deadline + retry_delay <= now);
         due.extend(std::iter::from_fn(take_retry).take(retry_count_max));
 
         let mut paced_retry_count = 0;
-        let oldest_record_index = due.iter().map(|(id, _)| id.record_index).min();
+        let oldest_record_index = due.iter().map(|retry| retry.id.record_index).min();
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
-        for (index, (id, _)) in due.into_iter().enumerate() {
+        for (index, Retry { id, is_requested, .. }) in due.into_iter().enumerate() {
             let inputs = self.inputs.find_inputs(id.stream, |_| true);
             if !inputs.iter().any(|&input| self.inputs.is_part_awaited(input, id)) {
                 backlog.remove(&id);
                 continue;
             }
-            awaiting_fetch.push_back((id, now + retry_interval));
+            awaiting_fetch.push_back(Retry { id, deadline: now + retry_interval, is_requested });
             paced_retry_count += usize::from(index >= first_attempt_count);
             if self.withheld_streams.contains(&id.stream) {
                 continue;
@@ -366,7 +376,7 @@ impl LogReader {
             let is_throttled = inputs.iter().any(|&input| self.inputs.is_throttled(input));
             let is_hedged = !self.prefers_throughput && !is_throttled && awaiting_fetch.len() <= HEDGED_FETCH_COUNT_MAX;
             let only_replica = (replicas.clone().find(|&replica| Some(replica) != shard_sources[shard as usize]))
-                .filter(|_| !is_hedged && index < first_attempt_count);
+                .filter(|_| !is_hedged && !is_requested);
             // Or the part is large, and the source has left it to a fetch.
             let pushing_source = shard_sources[shard as usize].filter(|&source| {
                 large_origins.contains(&get_origin(id))
@@ -394,8 +404,10 @@ impl LogReader {
                     requests.entry(server_index).or_default().push(id);
                 }
             }
-            paced_retry_count -=
-                usize::from(index >= first_attempt_count && !is_unanswered && fetches.len() > fetch_count);
+            if fetches.len() > fetch_count {
+                awaiting_fetch.back_mut().expect("pushed above").is_requested = true;
+                paced_retry_count -= usize::from(index >= first_attempt_count && !is_unanswered);
+            }
         }
         for (server_index, ids) in requests {
             let request_count = if backlog.contains_key(&ids[0]) { BACKLOG_REQUEST_COUNT_MAX } else { 1 };
@@ -412,7 +424,7 @@ impl LogReader {
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
         // An overdue part that remains is queued on a congested link.
         let push_deadline = push_deadline.map(|deadline| if deadline <= now { now + push_timeout } else { deadline });
-        let retry_deadline = awaiting_fetch.front().map(|(_, deadline)| *deadline + retry_delay);
+        let retry_deadline = awaiting_fetch.front().map(|retry| retry.deadline + retry_delay);
         self.parts.charge_retries(paced_retry_count, now);
         let allowed_at = match self.parts.count_allowed_retries(now) {
             0 => self.parts.get_charged_time(now) + RETRY_DELAY_PER_PART * RETRY_COUNT_MAX as u32,

@@ -973,6 +973,21 @@ fn measure_fetches_after_withholding(commits_per_second: usize) -> Duration {
 }
 
 #[test]
+fn first_ask_one_replica_for_each_part_of_a_long_lag() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.set_withheld_streams([ISSUES]);
+    let part_count = script.commit_backlog(5000).len();
+    script.wait(Duration::from_secs(1));
+    script.reader.set_withheld_streams([]);
+    let mut fetches = Vec::new();
+    while fetches.len() < part_count {
+        script.wait(Duration::from_millis(1));
+        fetches.extend(script.take_fetches().into_iter().flat_map(|(_, ids)| ids));
+    }
+    assert_eq!(HashSet::<PartId>::from_iter(fetches).len(), part_count);
+}
+
+#[test]
 fn fetch_the_parts_of_a_long_lag_within_10_s() {
     let [small_lag_duration, duration] = [100, 8000].map(measure_fetches_after_withholding);
     assert!(small_lag_duration <= Duration::from_secs(2), "{small_lag_duration:?}");
