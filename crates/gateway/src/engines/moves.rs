@@ -171,7 +171,8 @@ impl Moves {
             leave_failed_engine(engines, key, now);
             true
         } else if view.get_head().is_none() {
-            let should_move = route_health == Health::Healthy
+            // After a restart of both replicas, the first to return would otherwise keep the fetches of the other.
+            let should_move = route_health <= engines.links.get_engine_health(source).min(Health::Recovering)
                 && view.get_refusing_link() != Some(target)
                 && is_link_usable(engines, key, target, now);
             if should_move {

@@ -140,3 +140,22 @@ fn move_the_views_of_a_draining_engine_in_several_polls() {
     cluster.run_for_ms(10);
     cluster.assert_current(client);
 }
+
+#[test]
+fn share_the_fetches_as_soon_as_all_engines_have_returned() {
+    let mut cluster = Cluster::start();
+    (0..LIST_COUNT).for_each(|list_id| _ = cluster.add_client(&[("items", list_id)]));
+    cluster.engines.iter_mut().for_each(|engine| engine.is_down = true);
+    set_engines_cold(&mut cluster, true);
+    cluster.run_for_ms(1000);
+    for engine_index in 0..cluster.engines.len() {
+        cluster.engines[engine_index].is_down = false;
+        cluster.run_for_ms(300);
+    }
+    let links = cluster.network.links.values();
+    let mut engine_indexes = Vec::from_iter(links.flat_map(|link| link.fetches.iter().map(|_| link.engine_index)));
+    let mut expected_indexes = Vec::from_iter((0..LIST_COUNT).map(|list_id| cluster.find_engine(list_id)));
+    engine_indexes.sort_unstable();
+    expected_indexes.sort_unstable();
+    assert_eq!(engine_indexes, expected_indexes);
+}
