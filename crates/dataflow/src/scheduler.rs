@@ -214,6 +214,11 @@ impl Scheduler {
         self.states[instance as usize] == State::Ready && self.classes[instance as usize] == class
     }
 
+    /// Returns an upper bound on the length of `iter_ready`.
+    pub fn get_ready_count(&self, class: Class) -> usize {
+        self.ready[class as usize].len()
+    }
+
     pub fn has_ready(&self, class: Class) -> bool {
         !self.ready[class as usize].is_empty()
     }

@@ -102,9 +102,9 @@ impl AvailabilityReporter {
         // The counts include standbys, of which an engine has about as many as it serves views.
         let views_max = 2 * dataflow.get_limits().partition_views_max;
         let loads = views
-            .partition_view_counts
+            .partitions
             .iter()
-            .map(|(partition, count)| (*partition, count * PARTITION_LOAD_MAX / views_max));
+            .map(|(partition, views)| (*partition, views.view_count * PARTITION_LOAD_MAX / views_max));
         let previous_loads =
             std::mem::replace(&mut self.report.partition_loads, loads.filter(|(_, load)| *load > 0).collect());
         has_changed || previous_queries != self.report.queries || previous_loads != self.report.partition_loads

@@ -3,15 +3,18 @@
 //!
 //! Until such a record is applied, the input's frontier stays below it, exactly as if a part were missing. Later records
 //! of that input wait behind it. Beyond the byte bound, the oldest records are applied at once.
+//!
+//! The [deferred records](crate::deferred_records) of an input follow those that are queued here.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use livejoin_data::InputId;
+use livejoin_data::{InputId, PartitionId, StreamId};
 use livejoin_dataflow::{Dataflow, DataflowError};
 use livejoin_progress::{Frontier, Frontiers, Version};
 use livejoin_reader::LogReader;
 
+use crate::deferred_records::{DeferredRecord, DeferredRecords, DeferredStream};
 use crate::record_parts::PartReader;
 
 /// A record is sliced if it has more than this many bytes per row of a slice.
@@ -47,6 +50,7 @@ impl QueuedRecord {
 }
 
 pub(crate) struct Backlog {
+    pub deferred: DeferredRecords,
     /// No queue is empty.
     queues: BTreeMap<InputId, VecDeque<QueuedRecord>>,
     /// The inputs with a queue in round-robin order, except those that wait for the disk.
@@ -59,6 +63,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     pub fn new(slice_rows_max: usize, queued_bytes_max: usize) -> Self {
         Self {
+            deferred: DeferredRecords::default(),
             queues: BTreeMap::new(),
             ready_inputs: VecDeque::new(),
             queued_bytes: 0,
@@ -80,8 +85,29 @@ impl Backlog {
         self.queued_bytes > self.queued_bytes_max / FILLING_DIVISOR
     }
 
+    /// Returns whether a record with only `part` is small, and the deferred records have room for it.
+    #[inline]
+    pub fn can_defer(&self, part: &Bytes) -> bool {
+        !self.is_record_large(part.len()) && self.deferred.get_bytes() + part.len() <= self.get_deferred_bytes_max()
+    }
+
+    /// Returns whether deferred records should be applied early or expire, so that further records can be deferred.
+    pub fn is_deferral_filling(&self) -> bool {
+        self.deferred.get_bytes() > self.get_deferred_bytes_max() / FILLING_DIVISOR
+    }
+
+    /// The deferred records of all partitions must fit the queues, since a failover serves them all.
+    fn get_deferred_bytes_max(&self) -> usize {
+        self.queued_bytes_max / FILLING_DIVISOR
+    }
+
+    fn is_record_large(&self, record_bytes: usize) -> bool {
+        record_bytes / BYTES_PER_ROW >= self.slice_rows_max
+    }
+
+    /// Includes deferred records.
     pub fn has_records(&self, input: InputId) -> bool {
-        self.queues.contains_key(&input)
+        self.queues.contains_key(&input) || self.deferred.find_frontier(input).is_some()
     }
 
     /// Returns whether the dataflow lacks some of the changes of `input` in the record at `version`.
@@ -92,7 +118,7 @@ impl Backlog {
     /// Queues a record if it is large, or if an earlier one of `input` is queued. Returns whether it did.
     #[inline]
     pub fn try_queue(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
-        let is_large = parts.iter().map(Bytes::len).sum::<usize>() / BYTES_PER_ROW >= self.slice_rows_max;
+        let is_large = self.is_record_large(parts.iter().map(Bytes::len).sum());
         let is_queued = is_large || self.queues.contains_key(&input);
         if is_queued {
             self.queue_changes(input, range, parts);
@@ -107,6 +133,24 @@ impl Backlog {
 
     pub fn queue_rewind(&mut self, input: InputId, range: VersionRange) {
         self.queue_record(input, QueuedRecord { range, body: RecordBody::Rewind });
+    }
+
+    /// Queues the deferred records of `partition`, and returns the highest of their versions.
+    pub fn queue_deferred_records(&mut self, partition: PartitionId) -> Option<Version> {
+        let mut newest_version = None;
+        for DeferredStream { table, records, .. } in self.deferred.take_partition(partition) {
+            newest_version = newest_version.max(records.back().map(|record| record.range.version));
+            let input = InputId::Stream(StreamId { table, partition });
+            records.into_iter().for_each(|record| self.queue_deferred_record(input, record));
+        }
+        newest_version
+    }
+
+    pub fn queue_deferred_record(&mut self, input: InputId, DeferredRecord { range, changes }: DeferredRecord) {
+        match changes {
+            Some(changes) => self.queue_changes(input, range, &[changes]),
+            None => self.queue_rewind(input, range),
+        }
     }
 
     /// Lets a rewind of `input` try again.
@@ -135,6 +179,9 @@ impl Backlog {
             }
             if records.is_empty() {
                 self.queues.remove(&input);
+            } else if fuel > 0 {
+                // The plans can then apply these records as one.
+                self.ready_inputs.push_front(input);
             } else {
                 self.ready_inputs.push_back(input);
             }
@@ -149,6 +196,7 @@ impl Backlog {
     }
 
     pub fn remove_input(&mut self, input: InputId) {
+        self.deferred.remove_input(input);
         let Some(records) = self.queues.remove(&input) else { return };
         self.queued_bytes -= records.iter().map(QueuedRecord::get_bytes).sum::<usize>();
         self.ready_inputs.retain(|ready_input| *ready_input != input);
@@ -161,10 +209,16 @@ impl Backlog {
 
     /// Returns the frontiers of the changes that the dataflow has received.
     pub fn get_applied_frontiers<'a>(&'a self, reader: &'a LogReader) -> impl Frontiers<InputId> + 'a {
-        move |input: InputId| match self.queues.get(&input) {
-            Some(records) => Frontier::after(records[0].range.previous),
-            None => reader.get_frontier(input),
+        move |input: InputId| {
+            let frontier = self.get_available_frontier(reader, input);
+            self.deferred.find_frontier(input).map_or(frontier, |deferred_frontier| deferred_frontier.min(frontier))
         }
+    }
+
+    /// Like `get_applied_frontiers`, but passes deferred records, since they wait for a served view to be created.
+    pub fn get_available_frontier(&self, reader: &LogReader, input: InputId) -> Frontier {
+        let records = self.queues.get(&input);
+        records.map_or_else(|| reader.get_frontier(input), |records| Frontier::after(records[0].range.previous))
     }
 
     fn queue_record(&mut self, input: InputId, record: QueuedRecord) {

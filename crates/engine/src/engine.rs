@@ -25,7 +25,7 @@ use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::liveness::Liveness;
-use crate::load::{LagSample, LoadLevel, LoadMeter, OVERDUE_PLAN_COUNT_MAX};
+use crate::load::{LagSample, LoadMeter, OVERDUE_PLAN_COUNT_MAX};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
@@ -38,8 +38,6 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
-/// The standby views that end per sample of `LoadMeter`.
-const DROPPED_STANDBY_COUNT_MAX: usize = 4096;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -392,11 +390,9 @@ impl Engine {
         let level = load_meter.compute_level(self.fetches.has_backlog());
         replica.set_load_level(level, now);
         // A gateway that lacks the report would open the standbys again.
-        if sampled_state.is_some()
-            && self.availability.report.refuses_standbys
-            && (level == LoadLevel::Overloaded || !config.memory_pool.has_room(Priority::Cache))
-            && replica.drop_standbys(gateways, &mut self.releases, DROPPED_STANDBY_COUNT_MAX)
-        {
+        let is_memory_short =
+            self.availability.report.refuses_standbys && !config.memory_pool.has_room(Priority::Cache);
+        if sampled_state.is_some() && replica.drop_standbys(gateways, &mut self.releases, is_memory_short, now) {
             self.memory.reclamation.cancel();
         }
     }
@@ -436,7 +432,9 @@ impl Engine {
             metrics,
             memory_pool: &self.config.memory_pool,
         });
-        let step_deadline = (has_plan_work || has_fetch_work || replica.can_apply_backlog()).then_some(now);
+        let step_deadline =
+            (has_plan_work || has_fetch_work || replica.can_apply_backlog() || replica.can_apply_deferred_records())
+                .then_some(now);
         replica.compact_history(now, committed, history_bytes_max);
         let reload_deadline =
             replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
@@ -549,6 +547,10 @@ impl Node for Engine {
         self.exchange_reads(environment);
         if let Some(replica) = self.replica.as_mut().filter(|replica| replica.can_apply_backlog()) {
             replica.apply_backlog_slice(&mut self.reader);
+            self.apply_reader_events(environment);
+        }
+        if let Some(replica) = &mut self.replica {
+            replica.apply_deferred_records(&mut self.reader);
             self.apply_reader_events(environment);
         }
         let work_started_at = environment.get_time();

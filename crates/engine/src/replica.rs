@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_data::{ChangeReader, InputId, PartitionId, merge_changes};
+use livejoin_data::{Change, ChangeReader, InputId, PartitionId, merge_changes};
 use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::record::LogId;
@@ -58,6 +58,8 @@ pub(crate) struct EngineReplica {
     pub promotions: Promotions,
     pub standby_schedule: StandbySchedule,
     pub load_level: LoadLevel,
+    /// The changes that were applied without being deferred or queued, since `apply_deferred_records`.
+    pub served_change_count: usize,
     pub inputs: InputManager,
     pub replacements: Replacements,
     pub past_results: PastResults,
@@ -98,6 +100,7 @@ impl EngineReplica {
             promotions: Promotions::default(),
             standby_schedule: StandbySchedule::new(config.standby_interval),
             load_level: LoadLevel::Current,
+            served_change_count: 0,
             inputs: InputManager::default(),
             cost_meter: CostMeter::default(),
             replacements: Replacements::new(config.pending_bytes_max),
@@ -279,7 +282,9 @@ impl EngineReplica {
         self.replacements.add_record(input, range, &[]);
         self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
         self.activate_input(input, now);
-        self.backlog.queue_rewind(input, range);
+        if !self.try_defer_record(input, range, None) {
+            self.backlog.queue_rewind(input, range);
+        }
     }
 
     pub fn activate_input(&mut self, input: InputId, now: Instant) {
@@ -304,6 +309,20 @@ impl EngineReplica {
                 return;
             }
         }
+        if !self.try_defer_record(input, range, Some(parts)) {
+            self.served_change_count += self.apply_record(reader, input, range, parts);
+        }
+    }
+
+    /// Passes a record of an active `input` to the dataflow, or queues it in the backlog. Returns the number of changes
+    /// that it has applied at once.
+    pub fn apply_record(
+        &mut self,
+        reader: &mut LogReader,
+        input: InputId,
+        range: VersionRange,
+        parts: &[Bytes],
+    ) -> usize {
         if self.backlog.try_queue(input, range, parts) {
             while self.backlog.is_full() && self.can_apply_backlog() {
                 self.apply_backlog_slice(reader);
@@ -311,19 +330,24 @@ impl EngineReplica {
             if let Some(input) = self.backlog.is_full().then(|| self.backlog.find_largest_queue()).flatten() {
                 reader.reload_input(input, InvalidationCause::Lag);
             }
-            return;
+            return 0;
         }
         let VersionRange { previous, version } = range;
+        let mut change_count = 0;
+        let count_change = |_: &Change<'_>| change_count += 1;
         let result = match parts {
-            [part] => self.dataflow.apply_changes(input, previous, version, ChangeReader::new(part)),
+            [part] => {
+                self.dataflow.apply_changes(input, previous, version, ChangeReader::new(part).inspect(count_change))
+            }
             _ => {
-                let changes = merge_changes(parts.iter().map(Bytes::as_ref));
-                self.dataflow.apply_changes(input, previous, version, changes)
+                let changes = merge_changes(parts.iter().map(Bytes::as_ref)).into_iter();
+                self.dataflow.apply_changes(input, previous, version, changes.inspect(count_change))
             }
         };
         if let Err(error) = result {
             self.report_violation(reader, input, &error);
         }
+        change_count
     }
 
     pub fn can_apply_backlog(&self) -> bool {
@@ -370,6 +394,9 @@ impl EngineReplica {
         if let Some(is_standby) = self.views.set_subscriber_state(id, subscriber, state) {
             self.dataflow.set_view_standby(id, is_standby);
         }
+        if let Some(partition) = self.views.find_served_partition(id) {
+            self.serve_partition(partition);
+        }
     }
 
     pub fn remove_subscriber(&mut self, id: ViewId, subscriber: Subscriber) {
@@ -378,9 +405,13 @@ impl EngineReplica {
         }
     }
 
-    /// Returns the version at which the view's result is exact, or `None` while it is hydrated or updated.
+    /// Returns the version at which the view's result is exact, or `None` while it is hydrated, updated or catching up.
     pub fn get_view_version(&self, reader: &LogReader, view: ViewId) -> Option<Version> {
         let version = self.dataflow.get_view_version(view, &self.backlog.get_applied_frontiers(reader))?;
+        let served_partition = self.views.find_served_partition(view);
+        if served_partition.is_some_and(|partition| version < self.views.partitions[&partition].required_version) {
+            return None;
+        }
         let is_constant = version == Version::INITIAL && self.views.is_view_constant(view);
         Some(if is_constant { reader.get_committed_frontier().get_complete_version() } else { version })
     }

@@ -16,10 +16,14 @@ use livejoin_reader::LogReader;
 use rustc_hash::FxHashSet;
 
 use crate::gateways::{Gateways, Subscriber};
+use crate::load::LoadLevel;
 use crate::recent_events::RecentEvent;
 use crate::releases::Releases;
 use crate::replica::EngineReplica;
 use crate::views::{SubscriberState, end_subscription};
+
+/// The standby views that end per sample of the load.
+const DROPPED_STANDBY_COUNT_MAX: usize = 4096;
 
 /// The unanswered promotions, by their version.
 #[derive(Default)]
@@ -55,11 +59,31 @@ impl EngineReplica {
         }
     }
 
-    /// Drops up to `count_max` standbys, with or without a result, and returns whether it had any. One whose view the engine
-    /// also serves costs nothing, and stays.
-    pub fn drop_standbys(&mut self, gateways: &mut Gateways, releases: &mut Releases, count_max: usize) -> bool {
-        let standbys = gateways.iter_created_views().filter(|(id, _)| self.views.is_view_standby(*id));
-        let standbys = Vec::from_iter(standbys.take(count_max));
+    /// Drops some of the standbys that the engine cannot afford, with or without a result, and returns whether it had any:
+    /// all if `is_memory_short`; those of expired partitions; and under overload those that are not deferred with their
+    /// partition. One whose view the engine also serves costs nothing, and stays.
+    pub fn drop_standbys(
+        &mut self,
+        gateways: &mut Gateways,
+        releases: &mut Releases,
+        is_memory_short: bool,
+        now: Instant,
+    ) -> bool {
+        let expired_partitions = self.expire_standby_partitions(now);
+        let is_overloaded = self.load_level == LoadLevel::Overloaded;
+        if !is_memory_short && !is_overloaded && expired_partitions.is_empty() {
+            return false;
+        }
+        let should_drop = |id| match self.views.find_view_partition(id) {
+            _ if is_memory_short => true,
+            Some(partition) if self.views.partitions[&partition].served_count == 0 => {
+                expired_partitions.contains(&partition)
+            }
+            _ => is_overloaded,
+        };
+        let standbys =
+            gateways.iter_created_views().filter(|(id, _)| self.views.is_view_standby(*id) && should_drop(*id));
+        let standbys = Vec::from_iter(standbys.take(DROPPED_STANDBY_COUNT_MAX));
         for &(id, subscriber) in &standbys {
             releases.release_subscriber(id, subscriber);
             end_subscription(gateways, subscriber, EndCause::Overloaded);

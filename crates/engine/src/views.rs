@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
+use crate::partitions::PartitionViews;
 use crate::recent_events::{DeltaMerge, EventChain, RecentEvent, RecentEvents};
 
 /// The shortest time between two logged failures of one query.
@@ -102,8 +103,8 @@ pub(crate) struct Views {
     /// Indexed by the dataflow's dense view id.
     views: Vec<Option<View>>,
     pub queries: FxHashMap<u64, QueryState>,
-    /// The number of views that read a stream of each partition.
-    pub partition_view_counts: FxHashMap<PartitionId, usize>,
+    /// Only the partitions with views.
+    pub partitions: FxHashMap<PartitionId, PartitionViews>,
     /// The views that have got their first result since `drain_hydration_events`.
     hydration_events: Vec<ViewId>,
     recent_events: RecentEvents,
@@ -114,7 +115,7 @@ impl Views {
         Self {
             views: Vec::new(),
             queries: FxHashMap::default(),
-            partition_view_counts: FxHashMap::default(),
+            partitions: FxHashMap::default(),
             hydration_events: Vec::new(),
             recent_events: RecentEvents::new(recent_event_bytes_max),
         }
@@ -174,7 +175,10 @@ impl Views {
         let partition = self.get_query(plan.fingerprint).is_confined.then_some(plan.partition);
         if self.views[id.0 as usize].is_none() {
             self.get_query(plan.fingerprint).view_count += 1;
-            partition.into_iter().for_each(|partition| *self.partition_view_counts.entry(partition).or_default() += 1);
+            if let Some(views) = partition.map(|partition| self.partitions.entry(partition).or_default()) {
+                views.view_count += 1;
+                views.served_count += 1;
+            }
         }
         let create_view = || View {
             fingerprint: plan.fingerprint,
@@ -237,7 +241,20 @@ impl Views {
         }
         let query = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         query.view_count = if is_standby { query.view_count - 1 } else { query.view_count + 1 };
+        if let Some(views) = view.partition.and_then(|partition| self.partitions.get_mut(&partition)) {
+            views.served_count = if is_standby { views.served_count - 1 } else { views.served_count + 1 };
+        }
         Some(is_standby)
+    }
+
+    /// Returns the partition whose streams the view reads, if any.
+    pub fn find_view_partition(&self, id: ViewId) -> Option<PartitionId> {
+        self.views[id.0 as usize].as_ref()?.partition
+    }
+
+    /// Like `find_view_partition`, but returns `None` for a standby.
+    pub fn find_served_partition(&self, id: ViewId) -> Option<PartitionId> {
+        self.views.get(id.0 as usize)?.as_ref().filter(|view| !view.is_standby)?.partition
     }
 
     pub fn is_view_standby(&self, id: ViewId) -> bool {
@@ -254,10 +271,13 @@ impl Views {
     fn take_view(&mut self, id: ViewId) -> Option<View> {
         let view = self.views.get_mut(id.0 as usize)?.take()?;
         self.get_query(view.fingerprint).view_count -= usize::from(!view.is_standby);
-        if let Some(partition) = view.partition
-            && let Some(count @ 2..) = self.partition_view_counts.remove(&partition)
-        {
-            self.partition_view_counts.insert(partition, count - 1);
+        if let Some(partition) = view.partition {
+            let views = self.partitions.get_mut(&partition).expect("the partition has a view");
+            views.view_count -= 1;
+            views.served_count -= usize::from(!view.is_standby);
+            if views.view_count == 0 {
+                self.partitions.remove(&partition);
+            }
         }
         Some(view)
     }

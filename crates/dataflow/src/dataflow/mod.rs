@@ -92,6 +92,8 @@ pub struct Dataflow {
     scheduler: Scheduler,
     /// While this is set, no live view ends for a change of its lane. A backlog of fetches or updates delays every lane.
     pub is_congested: bool,
+    /// Bounds the fuel that each step gives to standbys.
+    pub standby_fuel_max: usize,
     evictor: Evictor,
     hydrations: Hydrations,
     /// The rows of the large instances whose views have ended. It never decreases.
@@ -119,6 +121,7 @@ impl Dataflow {
             views: Slab::new(),
             scheduler: Scheduler::default(),
             is_congested: false,
+            standby_fuel_max: usize::MAX,
             evictor: Evictor::default(),
             hydrations: Hydrations::default(),
             released_row_count: 0,

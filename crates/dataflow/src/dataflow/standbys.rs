@@ -28,16 +28,19 @@ impl Dataflow {
         self.inputs.get_oldest_history_version()
     }
 
+    pub fn get_standby_version(&self) -> Version {
+        self.resources.standby_version
+    }
+
     /// Lets the instances that have only standbys advance to `version`.
     pub fn set_standby_version(&mut self, version: Version) {
         self.resources.standby_version = version;
         self.scheduler.poll_deferred(version);
     }
 
-    /// Returns how many instances of standbys have a record at or below `version` and wait only for a step, up to `count_max`.
-    pub fn count_overdue_standby_instances(&self, version: Version, count_max: usize) -> usize {
-        let slots = self.scheduler.iter_ready(Class::Standby);
-        slots.filter(|&slot| self.instances[slot as usize].has_record_through(version)).take(count_max).count()
+    /// Returns an upper bound on the instances of standbys that wait only for a step.
+    pub fn count_ready_standbys(&self) -> usize {
+        self.scheduler.get_ready_count(Class::Standby)
     }
 
     /// Ends the standbys in a tenant's busy lane if they delay its other views. They return in a lane of their own.

@@ -42,7 +42,7 @@ impl Dataflow {
         self.scheduler.poll_blocked(frontiers);
         // One turn is reserved, so that woken instances cannot starve the others.
         let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
-        let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR);
+        let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR).min(self.standby_fuel_max);
         let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, sink);
         let mut standby_fuel = standby_fuel_max.min(fuel);
         fuel = fuel.max(reserved_fuel);

@@ -471,6 +471,16 @@ impl Bases {
         }
     }
 
+    /// Makes `input` passive unless a plan reads it or it has queued records. Returns whether it is passive.
+    pub fn try_deactivate_input(&mut self, dataflow: &Dataflow, backlog: &Backlog, input: InputId) -> bool {
+        let Some(state) = self.states.get_mut(&input) else { return false };
+        let is_unread = !backlog.has_records(input) && dataflow.list_readers(input).is_empty();
+        if is_unread && matches!(state.mode, InputMode::Active { .. }) {
+            state.mode = InputMode::Passive(None);
+        }
+        is_unread
+    }
+
     pub fn remove_input(&mut self, input: InputId) {
         let Some(state) = self.states.remove(&input) else { return };
         self.sorting_count -= usize::from(state.base == BaseState::Sorting);

@@ -2,7 +2,7 @@
 
 use livejoin_cluster::Priority;
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
-use livejoin_progress::{Frontiers, Version};
+use livejoin_progress::Version;
 use livejoin_protocol::change::Compression;
 use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 
@@ -164,9 +164,8 @@ impl<'a, 'context> Attempt<'a, 'context> {
         }
         // A view that hydrates at an earlier version could fail there, and the gateway would ask again at once.
         let minimum_version = fetch.request.minimum_version;
-        let is_behind = |input| {
-            !replica.backlog.get_applied_frontiers(reader).get_frontier(input).is_version_complete(minimum_version)
-        };
+        let is_behind =
+            |input| !replica.backlog.get_available_frontier(reader, input).is_version_complete(minimum_version);
         if let Some(input) = inputs.into_iter().find(|input| is_behind(*input)) {
             return Err(MissingView::BelowVersion(Blocker::InputFrontier(input), minimum_version));
         }

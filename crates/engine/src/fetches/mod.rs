@@ -25,7 +25,7 @@ use std::time::Instant;
 use livejoin_cluster::{Environment, LinkId, MemoryPool, Priority};
 use livejoin_data::InputId;
 use livejoin_dataflow::Tenant;
-use livejoin_progress::{Frontiers, Version};
+use livejoin_progress::Version;
 use livejoin_protocol::view::Fetch;
 use livejoin_reader::LogReader;
 use livejoin_sql::Application;
@@ -325,7 +325,7 @@ fn is_threshold_reached(context: &FetchContext<'_>, waiter: &Waiter, fetch: &Pen
         Blocker::Store => replica.can_load(),
         Blocker::InputFrontier(input) => {
             !reader.is_input_loaded(input)
-                || replica.backlog.get_applied_frontiers(reader).get_frontier(input).is_version_complete(waiter.version)
+                || replica.backlog.get_available_frontier(reader, input).is_version_complete(waiter.version)
         }
         Blocker::LaneFrontier(..) => {
             let view = gateways.find_fetch_view(fetch.subscriber, fetch.id).and_then(|link_view| link_view.view);

@@ -86,7 +86,6 @@ impl Scenario {
 }
 
 #[test]
-#[should_panic(expected = "U47: standbys make engines fall behind that keep up without them")]
 fn keep_up_with_a_load_that_the_engines_hold_without_standbys() {
     let [unprotected_delay, delay] =
         [false, true].map(|has_standbys| Scenario::start(has_standbys).measure_slowest_delivery(700, 20 * SECOND));
@@ -95,7 +94,6 @@ fn keep_up_with_a_load_that_the_engines_hold_without_standbys() {
 }
 
 #[test]
-#[should_panic(expected = "TIME10: an overload outlasts its cause")]
 fn recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine() {
     const ROWS_PER_SECOND: i64 = 400;
     let mut scenario = Scenario::start(true);

@@ -1,0 +1,132 @@
+//! The records of the partitions in which the engine has only standbys.
+//!
+//! Such a record costs no more than its queueing until the standbys are due and the engine has time for them. A partition's
+//! records are then applied together, just before its plans read them. Meanwhile the frontier of each input stays below its
+//! first deferred record. No served view reads such an input, so that frontier is never published.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use livejoin_data::{InputId, PartitionId, StreamId, TableId};
+use livejoin_progress::{Frontier, Version};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::backlog::VersionRange;
+
+pub(crate) struct DeferredRecord {
+    pub range: VersionRange,
+    /// `None` for a rewind.
+    pub changes: Option<Bytes>,
+}
+
+impl DeferredRecord {
+    pub fn get_bytes(&self) -> usize {
+        size_of::<Self>() + self.changes.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// The records of one stream, oldest first.
+pub(crate) struct DeferredStream {
+    pub table: TableId,
+    /// Below all `records`. It advances only once the due records of the whole partition are applied, so that its plans
+    /// apply them as one.
+    frontier: Option<Frontier>,
+    pub records: VecDeque<DeferredRecord>,
+}
+
+struct DeferredPartition {
+    /// Its key in `DeferredRecords::order`. At or below the version of its oldest record, except for one whose part was late.
+    version: Version,
+    streams: SmallVec<[DeferredStream; 4]>,
+}
+
+#[derive(Default)]
+pub(crate) struct DeferredRecords {
+    partitions: FxHashMap<PartitionId, DeferredPartition>,
+    /// The partitions, the one that has waited longest first.
+    order: BTreeSet<(Version, PartitionId)>,
+    byte_count: usize,
+}
+
+impl DeferredRecords {
+    pub fn get_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn has_partition(&self, partition: PartitionId) -> bool {
+        self.partitions.contains_key(&partition)
+    }
+
+    /// Returns a frontier below the deferred records of `input`, if it has any.
+    #[inline]
+    pub fn find_frontier(&self, input: InputId) -> Option<Frontier> {
+        let InputId::Stream(StreamId { table, partition }) = input else { return None };
+        self.partitions.get(&partition)?.streams.iter().find(|stream| stream.table == table)?.frontier
+    }
+
+    #[inline]
+    pub fn add_record(&mut self, StreamId { table, partition }: StreamId, record: DeferredRecord) {
+        self.byte_count += record.get_bytes();
+        let DeferredPartition { streams, .. } = self.partitions.entry(partition).or_insert_with(|| {
+            self.order.insert((record.range.version, partition));
+            DeferredPartition { version: record.range.version, streams: SmallVec::new() }
+        });
+        let frontier = Frontier::after(record.range.previous);
+        match streams.iter_mut().find(|stream| stream.table == table) {
+            Some(stream) => {
+                stream.frontier.get_or_insert(frontier);
+                stream.records.push_back(record);
+            }
+            None => streams.push(DeferredStream { table, frontier: Some(frontier), records: [record].into() }),
+        }
+    }
+
+    /// Yields the partitions that have waited since `version` or earlier, the longest wait first.
+    pub fn iter_partitions_through(&self, version: Version) -> impl Iterator<Item = PartitionId> {
+        self.order.iter().take_while(move |entry| entry.0 <= version).map(|entry| entry.1)
+    }
+
+    /// Returns the next record at or below `version`. It takes all those of a stream and of a partition before the next one.
+    pub fn pop_record_through(&mut self, version: Version) -> Option<(InputId, DeferredRecord)> {
+        loop {
+            let partition = self.iter_partitions_through(version).next()?;
+            let state = self.partitions.get_mut(&partition).expect("a partition in `order` exists");
+            for DeferredStream { table, records, .. } in &mut state.streams {
+                if let Some(record) = records.pop_front_if(|record| record.range.version <= version) {
+                    self.byte_count -= record.get_bytes();
+                    return Some((InputId::Stream(StreamId { table: *table, partition }), record));
+                }
+            }
+            self.order.pop_first();
+            for stream in &mut state.streams {
+                stream.frontier = stream.records.front().map(|record| Frontier::after(record.range.previous));
+            }
+            match state.streams.iter().filter_map(|stream| Some(stream.records.front()?.range.version)).min() {
+                Some(oldest_version) => {
+                    state.version = oldest_version;
+                    self.order.insert((oldest_version, partition));
+                }
+                None => _ = self.partitions.remove(&partition),
+            }
+        }
+    }
+
+    pub fn take_partition(&mut self, partition: PartitionId) -> SmallVec<[DeferredStream; 4]> {
+        let Some(DeferredPartition { version, streams }) = self.partitions.remove(&partition) else {
+            return SmallVec::new();
+        };
+        self.order.remove(&(version, partition));
+        self.byte_count -= streams.iter().flat_map(|it| &it.records).map(DeferredRecord::get_bytes).sum::<usize>();
+        streams
+    }
+
+    pub fn remove_input(&mut self, input: InputId) {
+        let InputId::Stream(StreamId { table, partition }) = input else { return };
+        let streams = self.partitions.get_mut(&partition).into_iter().flat_map(|state| &mut state.streams);
+        for stream in streams.filter(|stream| stream.table == table) {
+            stream.frontier = None;
+            self.byte_count -= stream.records.drain(..).map(|record| record.get_bytes()).sum::<usize>();
+        }
+    }
+}
