@@ -9,7 +9,8 @@
 //!
 //! A move gives its target work: a fetch, or the records that a standby has deferred. So views move only as fast as the
 //! target finishes that work, and the others stay where they are, in case their engine recovers. Only the promotions away from
-//! an engine that does not work are immediate.
+//! an engine that does not work are immediate. An engine defers the records of a partition only while it serves none of its
+//! views, and catches up for all of them at once. So the promotions of a partition are admitted together.
 //!
 //! A link can lag because of the bytes that its views need, and the lag then moves with them. So a view that has left one
 //! such link stays on the next while a transfer is in progress: every move would start that transfer again.
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
+use livejoin_data::PartitionId;
 use livejoin_protocol::Address;
 use livejoin_protocol::view::Availability;
 
@@ -61,7 +63,11 @@ pub(super) struct Moves {
     next_retry_views: BTreeSet<ViewKey>,
     next_retry_at: Option<Instant>,
     /// The views that wait for the capacity of each target.
-    waiting_views: BTreeMap<LinkKey, BTreeSet<ViewKey>>,
+    waiting_views: BTreeMap<LinkKey, BTreeSet<(PartitionId, ViewKey)>>,
+    /// The target and the partition of the last promotion that needed capacity.
+    admitted_partition: Option<(LinkKey, PartitionId)>,
+    /// The views of that partition that were waiting.
+    admitted_views: Vec<ViewKey>,
 }
 
 impl Moves {
@@ -110,16 +116,31 @@ impl Moves {
 
     fn start_due_pass(&mut self, engines: &mut Engines) {
         if self.unreviewed_views.len() == 0 && engines.links.selector.take_change_flag() {
-            self.unreviewed_views = engines.views.list_keys().into_iter();
+            self.unreviewed_views = engines.views.list_keys_by_partition().into_iter();
             self.slice_length = self.unreviewed_views.len().div_ceil(PASS_POLL_COUNT);
         }
     }
 
-    /// Returns a waiting view whose target has capacity, or has been closed.
+    /// Returns a waiting view of the admitted partition, or else one whose target has capacity or has been closed.
     fn pop_admitted_view(&mut self, engines: &Engines) -> Option<ViewKey> {
+        if let Some(key) = self.admitted_views.pop() {
+            return Some(key);
+        }
         self.waiting_views.retain(|_, keys| !keys.is_empty());
         let is_admitted = |link: LinkKey| !engines.links.has_key(link) || has_capacity(engines, link);
-        self.waiting_views.iter_mut().find(|(link, _)| is_admitted(**link))?.1.pop_first()
+        let (_, key) = self.waiting_views.iter_mut().find(|(link, _)| is_admitted(**link))?.1.pop_first()?;
+        Some(key)
+    }
+
+    /// Lets the other views of `partition` follow a promotion on `target` without waiting for its capacity.
+    fn admit_partition(&mut self, target: LinkKey, partition: PartitionId) {
+        if self.admitted_partition.replace((target, partition)) != Some((target, partition))
+            && let Some(keys) = self.waiting_views.get_mut(&target)
+        {
+            let views =
+                std::iter::from_fn(|| keys.first().is_some_and(|it| it.0 == partition).then(|| keys.pop_first())?);
+            self.admitted_views.extend(views.map(|(_, key)| key));
+        }
     }
 
     fn review_view(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey) {
@@ -163,9 +184,17 @@ impl Moves {
             && lacks_standby_memory(&engines.links, target);
         let needs_capacity = view.get_head().is_some()
             && (must_refetch || if has_standby { is_source_working } else { has_source_failed });
-        if needs_capacity && !has_capacity(engines, target) {
-            self.waiting_views.entry(target).or_default().insert(key);
-            return;
+        let partition = spec.partition;
+        let is_promotion = view.find_standby(target).is_some_and(|standby| standby.state != StandbyState::Requested);
+        if needs_capacity {
+            let is_admitted = is_promotion && self.admitted_partition == Some((target, partition));
+            if !is_admitted && !has_capacity(engines, target) {
+                self.waiting_views.entry(target).or_default().insert((partition, key));
+                return;
+            }
+            if is_promotion {
+                self.admit_partition(target, partition);
+            }
         }
         let has_moved = if has_source_failed {
             leave_failed_engine(engines, key, now);

@@ -158,6 +158,12 @@ impl ViewTable {
         self.views.keys().collect()
     }
 
+    pub fn list_keys_by_partition(&self) -> Vec<ViewKey> {
+        let mut entries = Vec::from_iter(self.views.iter().map(|(key, view)| (view.get_spec().partition, key)));
+        entries.sort_unstable_by_key(|(partition, _)| *partition);
+        entries.into_iter().map(|(_, key)| key).collect()
+    }
+
     fn allocate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
