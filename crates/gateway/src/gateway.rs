@@ -455,6 +455,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
             self.services.engines.links.handle_own_pause(now);
             self.services.directory.handle_own_pause(now - self.next_tick_at, now);
+        } else {
+            self.services.engines.links.handle_own_delay(now.saturating_duration_since(self.next_tick_at), now);
         }
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.

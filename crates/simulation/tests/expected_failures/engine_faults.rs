@@ -138,7 +138,6 @@ fn count_moves_during_pauses(pause: Duration) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "TIME9: views leave an engine and return to it with each short pause")]
 fn move_the_views_of_an_engine_on_a_busy_host_at_most_twice() {
     assert_eq!(count_moves_during_pauses(SECOND / 10), 0);
     let move_count = count_moves_during_pauses(SECOND / 2);

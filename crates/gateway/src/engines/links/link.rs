@@ -149,6 +149,10 @@ impl EngineLink {
         self.progress.exclude_own_pause(now);
     }
 
+    pub(super) fn exclude_own_delay(&mut self, delay: Duration, now: Instant) {
+        self.health.exclude_own_pause(delay, now);
+    }
+
     pub(super) fn handle_tick(&mut self, environment: &dyn Environment) {
         let now = environment.get_time();
         self.health.observe_transport(environment);

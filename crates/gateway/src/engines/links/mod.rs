@@ -8,6 +8,7 @@ mod progress;
 mod queue;
 mod selector;
 mod spread;
+mod stability;
 mod standbys;
 
 use std::collections::VecDeque;
@@ -38,7 +39,7 @@ use super::{LinkKey, ViewKey};
 use crate::catalog::ViewSpec;
 use crate::{ConnectionId, GatewayMetrics};
 
-/// How long an engine has to be healthy before its views return.
+/// How long an engine has to be healthy before its views return, unless it is [unstable](stability).
 const RECOVERY_PERIOD: Duration = LAG_TIMEOUT.saturating_mul(2);
 
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -239,6 +240,12 @@ impl LinkSet {
         self.forget_recent_frontiers();
     }
 
+    /// Excludes a shorter `delay`, which would otherwise suffice to make a link with a due heartbeat lag.
+    pub fn handle_own_delay(&mut self, delay: Duration, now: Instant) {
+        self.links.values_mut().for_each(|link| link.exclude_own_delay(delay, now));
+        self.recent_frontiers.iter_mut().for_each(|(time, _)| *time += delay);
+    }
+
     pub(super) fn forget_recent_frontiers(&mut self) {
         self.recent_frontiers.clear();
     }
@@ -402,6 +409,7 @@ impl LinkSet {
 
     pub(super) fn finish_tick(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
+        self.selector.forget_old_failures(now);
         self.open_spare_links(environment);
         if Some(now) >= self.next_lease_at {
             self.next_lease_at = Some(now + INPUT_LEASE_RENEWAL_INTERVAL);

@@ -3,6 +3,7 @@
 //! A view goes to the healthiest replica of its partition. Among equals it goes to the one in the gateway's zone, and else
 //! to the placement's first choice. If that engine reports that it cannot serve the partition, or a whole table of the
 //! view's query, the view goes to any working engine that can, even one that the member list lacks.
+//! A route leaves a working replica only for a first choice that is healthy and [stable](super::stability).
 //! The views of a hot partition are [spread](super::spread) over more engines.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::spread::{Bucket, Spreads};
+use super::stability::Stability;
 use crate::catalog::ViewSpec;
 
 /// An engine is still tried for this long after it left the member list, since this gateway may be the isolated node.
@@ -60,7 +62,10 @@ pub struct EngineSelector {
     /// The queries that any of `reports` lists.
     impaired_queries: BTreeSet<u64>,
     spreads: Spreads,
+    stability: Stability,
     routes: FxHashMap<RouteKey, Option<Address>>,
+    /// The last route of each key before `routes` was cleared.
+    previous_routes: FxHashMap<RouteKey, Address>,
     /// The engines for the standbys of `routes`.
     standby_routes: FxHashMap<RouteKey, Option<Address>>,
     have_routes_changed: bool,
@@ -110,10 +115,17 @@ impl EngineSelector {
             _ => self.failures.insert(address.clone(), (health, failed_at)),
         };
         let previous_health = previous.map_or(Health::Healthy, |(health, _)| health);
+        self.stability.record_health(address, previous_health, health, failed_at);
         if health != previous_health {
             self.invalidate_routes();
         }
         previous_health
+    }
+
+    pub fn forget_old_failures(&mut self, now: Instant) {
+        if self.stability.forget_old_failures(now) {
+            self.invalidate_routes();
+        }
     }
 
     /// Forgets the failed engines that are gone for good, and returns the others with the time of their last failure.
@@ -225,6 +237,17 @@ impl EngineSelector {
         self.impaired_queries = queries;
     }
 
+    fn find_previous_route(&self, key: RouteKey) -> Option<&Address> {
+        self.routes.get(&key).map_or_else(|| self.previous_routes.get(&key), Option::as_ref)
+    }
+
+    /// Returns whether the views of a working engine `source` should move to `target`, which ranks higher.
+    fn should_return(&self, source: &Address, target: &Address) -> bool {
+        self.is_busy(source)
+            || self.is_draining(source)
+            || (self.get_health(target) == Health::Healthy && !self.stability.is_unstable(target))
+    }
+
     /// Returns the first healthy engine of the bucket that has reported that it can serve it.
     fn choose_spread_route(&self, key: RouteKey) -> Option<Address> {
         let engines = self.spreads.rank_engines(&self.placement, key.partition, key.bucket?);
@@ -235,7 +258,10 @@ impl EngineSelector {
                     .get(*address)
                     .is_some_and(|it| find_availability(Some(it), key) < Availability::Unavailable)
         };
-        engines.into_iter().map(|engine| &engine.address).find(can_serve).cloned()
+        let candidates = engines.iter().map(|engine| &engine.address).filter(can_serve);
+        let first_choice = candidates.clone().next()?;
+        let previous = self.find_previous_route(key).filter(|previous| candidates.clone().any(|it| it == *previous));
+        Some(previous.filter(|previous| !self.should_return(previous, first_choice)).unwrap_or(first_choice).clone())
     }
 
     fn choose_route(&self, key: RouteKey) -> Option<Address> {
@@ -254,13 +280,18 @@ impl EngineSelector {
         let preferred = replicas.clone().enumerate().min_by_key(get_rank).map(|(_, address)| address);
         let health = preferred.map_or(Health::Down, |address| self.get_health(address));
         let is_available = preferred.is_some_and(|it| get_availability(it) < Availability::Unavailable);
-        if health < Health::Down && is_available {
-            return preferred.cloned();
-        }
         let can_serve = |address: &&Address, worst_availability| {
             self.get_health(address) < Health::Lagging && get_availability(address) <= worst_availability
         };
-        let previous = self.routes.get(&key).and_then(Option::as_ref).filter(|it| can_serve(it, Availability::Delayed));
+        let previous = self.find_previous_route(key).filter(|it| can_serve(it, Availability::Delayed));
+        if health < Health::Down && is_available {
+            let should_stay = |previous: &&Address| match replicas.clone().position(|it| it == *previous) {
+                Some(0) => true,
+                Some(_) => preferred.is_some_and(|preferred| !self.should_return(previous, preferred)),
+                None => false,
+            };
+            return previous.filter(should_stay).or(preferred).cloned();
+        }
         let substitute =
             previous.or_else(|| replicas.chain(self.reports.keys()).find(|it| can_serve(it, Availability::Current)));
         // When links return after an outage, the one to an engine that has the partition may be next.
@@ -268,7 +299,7 @@ impl EngineSelector {
     }
 
     fn invalidate_routes(&mut self) {
-        self.routes.clear();
+        self.previous_routes.extend(self.routes.drain().filter_map(|(key, route)| Some((key, route?))));
         self.standby_routes.clear();
         self.have_routes_changed = true;
     }
