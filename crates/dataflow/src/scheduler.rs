@@ -64,6 +64,13 @@ impl Scheduler {
         }
     }
 
+    /// Like `set_ready`, but ahead of the other instances of its class.
+    pub fn set_ready_first(&mut self, instance: Slot) {
+        self.set_idle(instance);
+        self.states[instance as usize] = State::Ready;
+        self.ready[self.get_class(instance) as usize].push_front(instance);
+    }
+
     /// Handles a record at `version` that has become the next one of `instance`.
     #[inline]
     pub fn add_record(&mut self, instance: Slot, version: Version) {

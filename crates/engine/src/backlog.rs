@@ -55,6 +55,8 @@ pub(crate) struct Backlog {
     queues: BTreeMap<InputId, VecDeque<QueuedRecord>>,
     /// The inputs with a queue in round-robin order, except those that wait for the disk.
     ready_inputs: VecDeque<InputId>,
+    /// Some of `ready_inputs` at the last `count_overdue_inputs`.
+    sampled_inputs: Vec<InputId>,
     queued_bytes: usize,
     queued_bytes_max: usize,
     slice_rows_max: usize,
@@ -66,6 +68,7 @@ impl Backlog {
             deferred: DeferredRecords::default(),
             queues: BTreeMap::new(),
             ready_inputs: VecDeque::new(),
+            sampled_inputs: Vec::new(),
             queued_bytes: 0,
             queued_bytes_max,
             slice_rows_max,
@@ -74,6 +77,14 @@ impl Backlog {
 
     pub fn has_work(&self) -> bool {
         !self.ready_inputs.is_empty()
+    }
+
+    /// Returns how many inputs could apply a record at the previous call, and still have one at or below `version`. The records
+    /// of an input that has just been activated are old, but have not waited. The count may end at `count_max`.
+    pub fn count_overdue_inputs(&mut self, version: Version, count_max: usize) -> usize {
+        let overdue_count = self.sampled_inputs.iter().filter(|input| self.is_record_queued(**input, version)).count();
+        self.sampled_inputs = self.ready_inputs.iter().rev().take(2 * count_max).copied().collect();
+        overdue_count
     }
 
     pub fn is_full(&self) -> bool {

@@ -25,7 +25,7 @@ use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::liveness::Liveness;
-use crate::load::{LagSample, LoadMeter, OVERDUE_PLAN_COUNT_MAX};
+use crate::load::{LagSample, LoadMeter};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
@@ -384,7 +384,7 @@ impl Engine {
                 reported_index: reader.get_newest_reported_index(),
                 received_index: state.head.index,
                 record_unix_time_us: reader.get_record_times().get_newest_record().map_or(0, |it| it.unix_time_us),
-                overdue_plan_count: replica.dataflow.count_overdue_instances(OVERDUE_PLAN_COUNT_MAX),
+                has_overdue_updates: replica.has_overdue_updates(now),
             });
         }
         let level = load_meter.compute_level(self.fetches.has_backlog());

@@ -4,17 +4,21 @@
 //! overloaded, and must drop work. The writer's clock distinguishes them. Only its differences are used, so its offset is irrelevant.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use livejoin_protocol::timing::{DELIVERY_LIMIT, scale_duration};
+
+use crate::replica::EngineReplica;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The engine is behind if it lacks a record that a log server had reported this many samples ago.
 const BEHIND_SAMPLE_COUNT: usize = 2;
 
-/// The engine is also behind if this many plans are overdue, which is more than a few expensive tenants cause.
-pub(crate) const OVERDUE_PLAN_COUNT_MAX: usize = 32;
+/// The engine is also behind if so many plans and inputs are overdue that a few expensive tenants are not the cause: the upper
+/// bound, or half as many as it serves views.
+const OVERDUE_COUNT_RANGE: RangeInclusive<usize> = 8..=32;
 
 const BUSY_DURATION_MAX: Duration = Duration::from_secs(5);
 
@@ -44,8 +48,8 @@ pub(crate) struct LagSample {
     pub received_index: u64,
     /// The writer's clock at the newest received record.
     pub record_unix_time_us: u64,
-    /// The plans whose updates are overdue and wait only for the engine's thread.
-    pub overdue_plan_count: usize,
+    /// See [`EngineReplica::has_overdue_updates`].
+    pub has_overdue_updates: bool,
 }
 
 #[derive(Default)]
@@ -81,14 +85,14 @@ impl LoadMeter {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
-        self.busy_duration = match self.is_behind_log() || self.has_overdue_plans() {
+        self.busy_duration = match self.is_behind_log() || self.has_overdue_updates() {
             false => self.busy_duration.saturating_sub(elapsed),
             true => BUSY_DURATION_MAX.min(self.busy_duration + elapsed),
         };
     }
 
-    fn has_overdue_plans(&self) -> bool {
-        self.samples.back().is_some_and(|sample| sample.overdue_plan_count >= OVERDUE_PLAN_COUNT_MAX)
+    fn has_overdue_updates(&self) -> bool {
+        self.samples.back().is_some_and(|sample| sample.has_overdue_updates)
     }
 
     pub fn is_behind_log(&self) -> bool {
@@ -99,11 +103,22 @@ impl LoadMeter {
         match self.lost_duration {
             Some(duration) if duration >= LOST_DURATION_MAX => LoadLevel::Overloaded,
             Some(_) => LoadLevel::Behind,
-            None if self.has_overdue_plans() => LoadLevel::Behind,
+            None if self.has_overdue_updates() => LoadLevel::Behind,
             None if !self.busy_duration.is_zero() => LoadLevel::Recovering,
             None if has_fetch_backlog => LoadLevel::FetchBacklog,
             None => LoadLevel::Current,
         }
+    }
+}
+
+impl EngineReplica {
+    /// Returns whether many served plans and queued inputs are overdue, and wait only for the engine's thread.
+    pub fn has_overdue_updates(&mut self, now: Instant) -> bool {
+        let count_max =
+            (self.views.get_view_count() / 2).clamp(*OVERDUE_COUNT_RANGE.start(), *OVERDUE_COUNT_RANGE.end());
+        let overdue_version = self.find_overdue_version(now);
+        let input_count = self.backlog.count_overdue_inputs(overdue_version, count_max);
+        input_count + self.dataflow.count_overdue_instances(count_max) >= count_max
     }
 }
 
@@ -124,7 +139,7 @@ mod tests {
                 reported_index: elapsed_ms,
                 received_index,
                 record_unix_time_us: 1000 * received_index,
-                overdue_plan_count: 0,
+                has_overdue_updates: false,
             });
             Some(lag.compute_level(false))
         }));
@@ -147,7 +162,7 @@ mod tests {
                 reported_index: 0,
                 received_index: 0,
                 record_unix_time_us: 0,
-                overdue_plan_count: OVERDUE_PLAN_COUNT_MAX - usize::from(!(10..20).contains(&index)),
+                has_overdue_updates: (10..20).contains(&index),
             });
             lag.compute_level(true) >= Recovering
         }));

@@ -100,7 +100,11 @@ fn emit_nothing_while_an_input_is_withheld_and_keep_other_views_current() {
     let set_withheld_streams = |simulation: &mut Simulation, streams: &[_]| {
         simulation.cluster.list_nodes(Role::Engine).for_each(|node| simulation.set_withheld_streams(node, streams));
     };
+    // A part can reach an engine before its record is committed, and is then not withheld.
+    simulation.writers.is_generating = false;
+    simulation.verify_convergence();
     set_withheld_streams(&mut simulation, &[withheld_stream]);
+    simulation.writers.is_generating = true;
     let commit_count = simulation.history.commits.len();
     simulation.run_for(Duration::from_secs(5));
     let mut new_commits = simulation.history.commits[commit_count..].iter();

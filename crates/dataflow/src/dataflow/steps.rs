@@ -205,6 +205,10 @@ impl Dataflow {
 
     pub(super) fn requeue_instance(&mut self, slot: Slot) {
         let instance = &self.instances[slot as usize];
+        // Standbys have little fuel per step. In turns, each of them would finish only with the last.
+        if self.scheduler.get_class(slot) == Class::Standby && instance.usage.busy_work < self.limits.shared_work_max {
+            return self.scheduler.set_ready_first(slot);
+        }
         // The remainder of a step is no sign of long work.
         if instance.usage.busy_work < self.get_quantum() && instance.views.has_live_views() {
             return self.scheduler.set_ready(slot);
