@@ -274,6 +274,9 @@ impl Moves {
                 views.close_other_standbys(links, key, Some(target));
             }
             Some(StandbyState::Requested) => {}
+            // The views that will return to a recovering engine get their standbys first, which relieves their substitute.
+            None if links.selector.get_health(&address) == Health::Recovering
+                && !links.selector.is_first_choice(&address, view.get_spec()) => {}
             None if !links[target].frontier.has_batch() => self.request_review(key),
             None if links[target].standbys.is_overloaded(view.get_spec().partition, environment.get_time()) => {
                 self.request_retry(key);

@@ -200,6 +200,16 @@ impl EngineSelector {
         engines.into_iter().min_by_key(get_rank).map(|engine| engine.address.clone())
     }
 
+    pub fn is_first_choice(&self, address: &Address, view: &ViewSpec) -> bool {
+        self.rank_replicas(view.partition).first().is_some_and(|replica| replica.address == *address)
+    }
+
+    fn rank_replicas(&self, partition: PartitionId) -> Vec<&Member> {
+        let mut replicas = Vec::from_iter(self.placement.get_replicas(partition));
+        replicas.sort_by_key(|replica| replica.zone != self.zone);
+        replicas
+    }
+
     /// Returns a healthy replica other than `excluded`, which is not draining and is current for the view.
     pub fn find_alternative(&self, view: &ViewSpec, excluded: &Address) -> Option<&Address> {
         let replicas = self.placement.get_replicas(view.partition).filter(|it| it.state != MemberState::Draining);
@@ -269,8 +279,7 @@ impl EngineSelector {
             return Some(address);
         }
         let get_availability = |address: &Address| find_availability(self.reports.get(address), key);
-        let mut replicas = Vec::from_iter(self.placement.get_replicas(key.partition));
-        replicas.sort_by_key(|replica| replica.zone != self.zone);
+        let replicas = self.rank_replicas(key.partition);
         let replicas = replicas.iter().map(|replica| &replica.address);
         // Engines that are all overloaded lag in turns, and each move would add to their work.
         let get_rank = |&(index, address): &(usize, &Address)| {

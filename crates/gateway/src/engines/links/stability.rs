@@ -1,7 +1,7 @@
 //! Which engines are likely to fail again soon. Views that have left such an engine do not return to it yet.
 //!
 //! An engine is *unstable* after a failure that ended before it had stalled, as the pauses of a busy host do, and after any
-//! failure that follows another. A single long failure, such as a restart, predicts no further one.
+//! failure that follows another. A single long failure predicts no further one, and a restart clears the record.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -33,7 +33,8 @@ impl Stability {
             Some(failure) => {
                 failure.failed_at = failed_at;
                 failure.has_stalled |= has_stalled;
-                failure.is_repeated |= previous_health < Health::Lagging;
+                failure.is_repeated =
+                    health != Health::Down && (failure.is_repeated || previous_health == Health::Healthy);
             }
             None => _ = self.0.insert(address.clone(), RecentFailure { failed_at, has_stalled, is_repeated: false }),
         }
