@@ -51,6 +51,8 @@ impl QueuedRecord {
 
 pub(crate) struct Backlog {
     pub deferred: DeferredRecords,
+    /// The last input whose deferred record had to be queued.
+    pub deferred_input: Option<InputId>,
     /// No queue is empty.
     queues: BTreeMap<InputId, VecDeque<QueuedRecord>>,
     /// The inputs with a queue in round-robin order, except those that wait for the disk.
@@ -66,6 +68,7 @@ impl Backlog {
     pub fn new(slice_rows_max: usize, queued_bytes_max: usize) -> Self {
         Self {
             deferred: DeferredRecords::default(),
+            deferred_input: None,
             queues: BTreeMap::new(),
             ready_inputs: VecDeque::new(),
             sampled_inputs: Vec::new(),
@@ -96,10 +99,20 @@ impl Backlog {
         self.queued_bytes > self.queued_bytes_max / FILLING_DIVISOR
     }
 
-    /// Returns whether a record with only `part` is small, and the deferred records have room for it.
     #[inline]
-    pub fn can_defer(&self, part: &Bytes) -> bool {
-        !self.is_record_large(part.len()) && self.deferred.get_bytes() + part.len() <= self.get_deferred_bytes_max()
+    pub fn can_defer(&self, record_bytes: usize) -> bool {
+        self.deferred.get_bytes() + record_bytes <= self.get_deferred_bytes_max()
+    }
+
+    /// Returns whether `input` has a queued record, and it is no rewind, which may wait for the disk.
+    pub fn is_input_ready(&self, input: InputId) -> bool {
+        self.queues.get(&input).is_some_and(|records| matches!(records[0].body, RecordBody::Changes { .. }))
+    }
+
+    /// Queued records have the priority of served ones, so only one input at a time passes deferred records to its queue.
+    pub fn is_applying_deferred_record(&self) -> bool {
+        self.deferred_input
+            .is_some_and(|input| self.is_input_ready(input) && self.deferred.find_frontier(input).is_some())
     }
 
     /// Returns whether deferred records should be applied early or expire, so that further records can be deferred.
@@ -112,7 +125,7 @@ impl Backlog {
         self.queued_bytes_max / FILLING_DIVISOR
     }
 
-    fn is_record_large(&self, record_bytes: usize) -> bool {
+    pub fn is_record_large(&self, record_bytes: usize) -> bool {
         record_bytes / BYTES_PER_ROW >= self.slice_rows_max
     }
 

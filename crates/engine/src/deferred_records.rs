@@ -36,7 +36,7 @@ pub(crate) struct DeferredStream {
 }
 
 struct DeferredPartition {
-    /// Its key in `DeferredRecords::order`. At or below the version of its oldest record, except for one whose part was late.
+    /// Its key in `DeferredRecords::order`. Usually the version of its oldest record.
     version: Version,
     streams: SmallVec<[DeferredStream; 4]>,
 }
@@ -65,12 +65,13 @@ impl DeferredRecords {
         self.partitions.get(&partition)?.streams.iter().find(|stream| stream.table == table)?.frontier
     }
 
+    /// A partition without deferred records waits from `version` on.
     #[inline]
-    pub fn add_record(&mut self, StreamId { table, partition }: StreamId, record: DeferredRecord) {
+    pub fn add_record(&mut self, StreamId { table, partition }: StreamId, record: DeferredRecord, version: Version) {
         self.byte_count += record.get_bytes();
         let DeferredPartition { streams, .. } = self.partitions.entry(partition).or_insert_with(|| {
-            self.order.insert((record.range.version, partition));
-            DeferredPartition { version: record.range.version, streams: SmallVec::new() }
+            self.order.insert((version, partition));
+            DeferredPartition { version, streams: SmallVec::new() }
         });
         let frontier = Frontier::after(record.range.previous);
         match streams.iter_mut().find(|stream| stream.table == table) {

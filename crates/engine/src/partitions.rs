@@ -48,26 +48,45 @@ impl Default for PartitionViews {
 }
 
 impl EngineReplica {
-    /// Defers a record of an active `input` if its partition is a standby, and returns whether it did. A rewind has no `parts`.
+    /// Defers a small record of an active `input` if its partition is a standby, or has deferred records. Returns whether it did.
     #[inline]
-    pub fn try_defer_record(&mut self, input: InputId, range: VersionRange, parts: Option<&[Bytes]>) -> bool {
+    pub fn try_defer_record(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
         let InputId::Stream(stream) = input else { return false };
         let is_standby = match self.views.partitions.get(&stream.partition) {
             Some(views) => views.served_count == 0,
             None => self.backlog.deferred.has_partition(stream.partition),
         };
-        if !is_standby {
+        let part = parts.first().filter(|part| parts.len() == 1 && !self.backlog.is_record_large(part.len()));
+        is_standby && self.defer_part(stream, range, part)
+    }
+
+    /// Defers the changes that `input` has kept while it was passive, unless its partition is served. Returns whether it did.
+    pub fn try_defer_kept_changes(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
+        let part = parts.first().filter(|_| parts.len() == 1);
+        self.find_unserved_stream(input).is_some_and(|stream| self.defer_part(stream, range, part))
+    }
+
+    pub fn try_defer_rewind(&mut self, input: InputId, range: VersionRange) -> bool {
+        let Some(stream) = self.find_unserved_stream(input) else { return false };
+        self.backlog.deferred.add_record(stream, DeferredRecord { range, changes: None }, range.version);
+        true
+    }
+
+    fn find_unserved_stream(&self, input: InputId) -> Option<StreamId> {
+        let InputId::Stream(stream) = input else { return None };
+        self.views.partitions.get(&stream.partition).is_none_or(|views| views.served_count == 0).then_some(stream)
+    }
+
+    /// Without a `part` or room for it, queues the partition's deferred records instead, and returns false.
+    #[inline]
+    fn defer_part(&mut self, stream: StreamId, range: VersionRange, part: Option<&Bytes>) -> bool {
+        let Some(part) = part.filter(|part| self.backlog.can_defer(part.len())) else {
+            self.backlog.queue_deferred_records(stream.partition);
             return false;
-        }
-        let changes = match parts {
-            None => None,
-            Some([part]) if self.backlog.can_defer(part) => Some(part.clone()),
-            Some(_) => {
-                self.backlog.queue_deferred_records(stream.partition);
-                return false;
-            }
         };
-        self.backlog.deferred.add_record(stream, DeferredRecord { range, changes });
+        // Kept changes are old, but have not waited.
+        let due_version = range.version.max(self.dataflow.get_standby_version());
+        self.backlog.deferred.add_record(stream, DeferredRecord { range, changes: Some(part.clone()) }, due_version);
         true
     }
 
@@ -84,6 +103,7 @@ impl EngineReplica {
             LoadLevel::Overloaded => None,
             _ if self.backlog.is_deferral_filling() => Some(self.standby_schedule.get_newest_version()),
             LoadLevel::Behind => None,
+            _ if self.backlog.is_applying_deferred_record() => None,
             _ if self.dataflow.count_ready_standbys() >= READY_STANDBY_COUNT_MAX => None,
             _ => Some(self.dataflow.get_standby_version()),
         }
@@ -110,6 +130,9 @@ impl EngineReplica {
                 Some(changes) => {
                     let change_count = self.apply_record(reader, input, record.range, &[changes]);
                     fuel = fuel.saturating_sub(change_count.saturating_sub(1));
+                    if self.backlog.is_input_ready(input) {
+                        return self.backlog.deferred_input = Some(input);
+                    }
                 }
                 None => self.backlog.queue_rewind(input, record.range),
             }

@@ -282,14 +282,17 @@ impl EngineReplica {
         self.replacements.add_record(input, range, &[]);
         self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
         self.activate_input(input, now);
-        if !self.try_defer_record(input, range, None) {
+        if !self.try_defer_rewind(input, range) {
             self.backlog.queue_rewind(input, range);
         }
     }
 
     pub fn activate_input(&mut self, input: InputId, now: Instant) {
-        if let Some(bases) = &mut self.bases {
-            bases.activate_input(&mut self.dataflow, &mut self.backlog, input, now);
+        let Some(bases) = &mut self.bases else { return };
+        for segment in bases.activate_input(&mut self.dataflow, input, now) {
+            if !self.try_defer_kept_changes(input, segment.range, &segment.changes) {
+                self.backlog.queue_changes(input, segment.range, &segment.changes);
+            }
         }
     }
 
@@ -309,7 +312,7 @@ impl EngineReplica {
                 return;
             }
         }
-        if !self.try_defer_record(input, range, Some(parts)) {
+        if !self.try_defer_record(input, range, parts) {
             self.served_change_count += self.apply_record(reader, input, range, parts);
         }
     }

@@ -454,21 +454,22 @@ impl Bases {
         true
     }
 
-    /// Must precede each new plan on a loaded `input`, and each rewind of it. Queues the changes that it has kept.
-    pub fn activate_input(&mut self, dataflow: &mut Dataflow, backlog: &mut Backlog, input: InputId, now: Instant) {
-        let Some(state) = self.states.get_mut(&input) else { return };
+    /// Must precede each new plan on a loaded `input`, and each rewind of it. Returns the changes that it has kept, which the
+    /// caller must apply before its next record.
+    pub fn activate_input(&mut self, dataflow: &mut Dataflow, input: InputId, now: Instant) -> VecDeque<Segment> {
+        let Some(state) = self.states.get_mut(&input) else { return VecDeque::new() };
         if let InputMode::Active { has_been_read, .. } = &mut state.mode {
-            return *has_been_read = true;
+            *has_been_read = true;
+            return VecDeque::new();
         }
         let check_at = now + self.config.passive_delay;
         self.activity_checks.push_back((check_at, input));
         self.passive_bytes -= state.get_passive_bytes();
         let mode = std::mem::replace(&mut state.mode, InputMode::Active { check_at, has_been_read: true });
-        let InputMode::Passive(Some(changes)) = mode else { return };
-        for segment in changes.into_segments() {
-            dataflow.allow_combined_records(input, segment.range.version);
-            backlog.queue_changes(input, segment.range, &segment.changes);
-        }
+        let InputMode::Passive(Some(changes)) = mode else { return VecDeque::new() };
+        let segments = changes.into_segments();
+        segments.back().into_iter().for_each(|segment| dataflow.allow_combined_records(input, segment.range.version));
+        segments
     }
 
     /// Makes `input` passive unless a plan reads it or it has queued records. Returns whether it is passive.

@@ -132,7 +132,6 @@ fn measure_surge_of_new_views(has_standbys: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "TIME8: with standbys, first results fall behind a surge of new views")]
 fn answer_a_surge_of_new_views_that_the_engines_hold_without_standbys() {
     let [unprotected_delay, delay] = [false, true].map(measure_surge_of_new_views);
     assert!(unprotected_delay <= DELIVERY_DELAY_MAX, "{unprotected_delay:?}");
