@@ -38,6 +38,8 @@ pub(crate) struct DeferredStream {
 struct DeferredPartition {
     /// Its key in `DeferredRecords::order`. Usually the version of its oldest record.
     version: Version,
+    /// The records through this version are due with its next turn.
+    expedited_version: Version,
     streams: SmallVec<[DeferredStream; 4]>,
 }
 
@@ -71,7 +73,7 @@ impl DeferredRecords {
         self.byte_count += record.get_bytes();
         let DeferredPartition { streams, .. } = self.partitions.entry(partition).or_insert_with(|| {
             self.order.insert((version, partition));
-            DeferredPartition { version, streams: SmallVec::new() }
+            DeferredPartition { version, expedited_version: Version::INITIAL, streams: SmallVec::new() }
         });
         let frontier = Frontier::after(record.range.previous);
         match streams.iter_mut().find(|stream| stream.table == table) {
@@ -83,18 +85,34 @@ impl DeferredRecords {
         }
     }
 
-    /// Yields the partitions that have waited since `version` or earlier, the longest wait first.
-    pub fn iter_partitions_through(&self, version: Version) -> impl Iterator<Item = PartitionId> {
-        self.order.iter().take_while(move |entry| entry.0 <= version).map(|entry| entry.1)
+    /// Makes the records of `partition` through `record_version` due as soon as those through `due_version` are.
+    pub fn expedite_records(&mut self, partition: PartitionId, record_version: Version, due_version: Version) {
+        let Some(state) = self.partitions.get_mut(&partition) else { return };
+        state.expedited_version = state.expedited_version.max(record_version);
+        if due_version < state.version {
+            self.order.remove(&(std::mem::replace(&mut state.version, due_version), partition));
+            self.order.insert((due_version, partition));
+        }
     }
 
-    /// Returns the next record at or below `version`. It takes all those of a stream and of a partition before the next one.
+    /// Yields the partitions that have waited since before `version`, the longest wait first.
+    pub fn iter_partitions_below(&self, version: Version) -> impl Iterator<Item = PartitionId> {
+        self.order.iter().take_while(move |entry| entry.0 < version).map(|entry| entry.1)
+    }
+
+    /// Returns the partition that has waited longest, if that is since `version` or earlier.
+    pub fn find_due_partition(&self, version: Version) -> Option<PartitionId> {
+        self.order.first().filter(|entry| entry.0 <= version).map(|entry| entry.1)
+    }
+
+    /// Returns the next record that is expedited, or at or below `version`. It takes all those of a stream and of a partition before the next one.
     pub fn pop_record_through(&mut self, version: Version) -> Option<(InputId, DeferredRecord)> {
         loop {
-            let partition = self.iter_partitions_through(version).next()?;
+            let partition = self.find_due_partition(version)?;
             let state = self.partitions.get_mut(&partition).expect("a partition in `order` exists");
+            let due_version = version.max(state.expedited_version);
             for DeferredStream { table, records, .. } in &mut state.streams {
-                if let Some(record) = records.pop_front_if(|record| record.range.version <= version) {
+                if let Some(record) = records.pop_front_if(|record| record.range.version <= due_version) {
                     self.byte_count -= record.get_bytes();
                     return Some((InputId::Stream(StreamId { table: *table, partition }), record));
                 }
@@ -114,7 +132,7 @@ impl DeferredRecords {
     }
 
     pub fn take_partition(&mut self, partition: PartitionId) -> SmallVec<[DeferredStream; 4]> {
-        let Some(DeferredPartition { version, streams }) = self.partitions.remove(&partition) else {
+        let Some(DeferredPartition { version, streams, .. }) = self.partitions.remove(&partition) else {
             return SmallVec::new();
         };
         self.order.remove(&(version, partition));

@@ -63,7 +63,11 @@ impl EngineReplica {
     /// Defers the changes that `input` has kept while it was passive, unless its partition is served. Returns whether it did.
     pub fn try_defer_kept_changes(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
         let part = parts.first().filter(|_| parts.len() == 1);
-        self.find_unserved_stream(input).is_some_and(|stream| self.defer_part(stream, range, part))
+        let Some(stream) = self.find_unserved_stream(input) else { return false };
+        let is_deferred = self.defer_part(stream, range, part);
+        // No view of `input` can start below them.
+        self.backlog.deferred.expedite_records(stream.partition, range.version, self.dataflow.get_standby_version());
+        is_deferred
     }
 
     pub fn try_defer_rewind(&mut self, input: InputId, range: VersionRange) -> bool {
@@ -110,7 +114,7 @@ impl EngineReplica {
     }
 
     pub fn can_apply_deferred_records(&self) -> bool {
-        self.find_due_version().is_some_and(|it| self.backlog.deferred.iter_partitions_through(it).next().is_some())
+        self.find_due_version().is_some_and(|it| self.backlog.deferred.find_due_partition(it).is_some())
     }
 
     /// Gives standbys what the served records of this poll have left of a part of a slice. A fixed share would lengthen the polls of
@@ -146,7 +150,7 @@ impl EngineReplica {
             true => self.standby_schedule.get_target_version(),
             false => self.standby_schedule.get_expired_version(),
         };
-        let partitions = self.backlog.deferred.iter_partitions_through(expired_version);
+        let partitions = self.backlog.deferred.iter_partitions_below(expired_version);
         let (standby_partitions, unused_partitions): (Vec<_>, Vec<_>) = partitions
             .take(EXPIRED_PARTITION_COUNT_MAX)
             .partition(|partition| self.views.partitions.contains_key(partition));
