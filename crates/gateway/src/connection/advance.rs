@@ -10,7 +10,7 @@ use std::time::Duration;
 use livejoin_progress::Version;
 use livejoin_protocol::change::DecodeError;
 use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
-use livejoin_protocol::timing::{LAG_THRESHOLD, STALENESS_THRESHOLD};
+use livejoin_protocol::timing::{LAG_THRESHOLD, REJOIN_LAG, STALENESS_THRESHOLD};
 
 use super::catch_up::CatchUp;
 use super::subscription::Subscription;
@@ -142,7 +142,7 @@ impl Connection {
         });
     }
 
-    /// Answers a `subscribe` at the lowest possible version that is not stale, at which its first results usually need no merge.
+    /// Answers a `subscribe` at the lowest possible version that is recent, at which its first results usually need no merge.
     /// Otherwise waits, and may lower `version_limit` to let the group catch up.
     fn try_answer_group(
         &mut self,
@@ -197,11 +197,12 @@ impl Connection {
             }
         }
         let version = services.skip_discarded(services.engines.raise_above_gaps(cursors.clone(), version));
-        // After a wait, the lowest version can be stale. It is raised once, since merges for it may take several polls.
-        let is_stale = |version| services.freshness.is_behind(Some(version), STALENESS_THRESHOLD, services.now);
-        if range.upper != VERSION_MAX && group.lowest_version == Version::INITIAL && is_stale(version) {
+        // After a wait, the lowest version can be old, and would be stale by the time of the next update. It is raised once,
+        // since merges for it may take several polls.
+        let is_behind = |version, lag| services.freshness.is_behind(Some(version), lag, services.now);
+        if range.upper != VERSION_MAX && group.lowest_version == Version::INITIAL && is_behind(version, REJOIN_LAG) {
             let upper = services.engines.lower_below_gaps(cursors, range.upper.min(active.upper).min(*version_limit));
-            if !is_stale(upper) {
+            if upper > version && !is_behind(upper, STALENESS_THRESHOLD) {
                 group.lowest_version = upper;
                 return Ok(true);
             }

@@ -291,6 +291,26 @@ fn report_a_resume_or_first_result_that_waits() {
     assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"], json!([]));
 }
 
+/// The group's other result has waited since its fetch was answered.
+#[test]
+fn answer_at_a_recent_version_once_the_slow_subscription_of_a_group_is_removed() {
+    let mut cluster = Cluster::start();
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(5)));
+    let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+    let version = cluster.commit_change(1);
+    commit_for_ms(&mut cluster, 1, 1500);
+    cluster.take_transcript(client);
+    cluster.unsubscribe_view(client, 1);
+    cluster.run_for_ms(10);
+    cluster.assert_current(client);
+    let transcript = cluster.take_transcript(client);
+    assert!(cluster.clients[client].version > Some(version));
+    assert!(
+        transcript.contains(r#""type":"subscribed""#) && !transcript.contains(r#""type":"update""#),
+        "{transcript}"
+    );
+}
+
 #[test]
 fn count_the_lag_from_before_a_failover() {
     // The failover coincides with a check of the lags in one of the two runs.
