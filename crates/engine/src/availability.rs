@@ -83,6 +83,8 @@ impl AvailabilityReporter {
         let mut has_changed =
             std::mem::replace(&mut self.report.refuses_standbys, refuses_standbys) != refuses_standbys;
         has_changed |= std::mem::replace(&mut self.report.is_busy, is_busy) != is_busy;
+        let has_fetch_backlog = *load_level == LoadLevel::FetchBacklog;
+        has_changed |= std::mem::replace(&mut self.report.has_fetch_backlog, has_fetch_backlog) != has_fetch_backlog;
         for &partition in changed_partitions.union(&self.stalled_partitions) {
             let worst = inputs.list_streams(partition).map(get_availability).max();
             let previous = match worst.filter(|worst| *worst < Availability::Unavailable) {

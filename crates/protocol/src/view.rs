@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::versioning::Since;
 use bytes::Bytes;
 use livejoin_data::PartitionId;
 use livejoin_progress::{Frontier, TimelineHistory, Version};
@@ -145,6 +146,9 @@ pub struct AvailabilityReport {
     pub refuses_standbys: bool,
     /// The engine cannot keep up, or recently could not. It is no better choice than an engine that lags.
     pub is_busy: bool,
+    /// Many fetches wait for their start, so a further one would only wait there instead of in its gateway.
+    #[serde(with = "Since::<13>")]
+    pub has_fetch_backlog: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -161,17 +161,18 @@ fn send_no_fetch_while_the_send_queue_is_full() {
 
 #[test]
 fn bound_the_unanswered_fetches_of_a_busy_engine_unless_they_wait_for_an_input() {
-    for (is_busy, availability, is_bounded) in [
-        (true, Availability::Current, true),
-        (true, Availability::Delayed, false),
-        (false, Availability::Current, false),
+    for (is_busy, has_fetch_backlog, availability, is_bounded) in [
+        (true, false, Availability::Current, true),
+        (false, true, Availability::Current, true),
+        (true, true, Availability::Delayed, false),
+        (false, false, Availability::Current, false),
     ] {
         let mut cluster = Cluster::start();
         // Opens the link to every engine.
         cluster.add_client(&Vec::from_iter((0..LIST_COUNT).map(|list_id| ("items", list_id))));
         cluster.engines.iter_mut().for_each(|engine| engine.is_cold = true);
         let partitions = (0..1000).map(|index| (PartitionId(index), availability)).collect();
-        let report = AvailabilityReport { partitions, is_busy, ..Default::default() };
+        let report = AvailabilityReport { partitions, is_busy, has_fetch_backlog, ..Default::default() };
         for link in Vec::from_iter(cluster.network.links.keys().copied()) {
             let message = ViewResponse::Availability(report.clone()).into();
             cluster.call_gateway(|gateway, network| gateway.handle_message(network, link, message));

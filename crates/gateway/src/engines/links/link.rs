@@ -34,6 +34,8 @@ pub struct EngineLink {
     context_version: Option<Version>,
     /// As in the newest availability report.
     pub(super) refuses_standbys: bool,
+    /// Whether that report shows that the engine's load can delay any fetch.
+    pub(super) is_saturated: bool,
     /// When the link last had views or a lease.
     used_at: Instant,
     /// The version of the last `VerifyVersion`.
@@ -55,6 +57,7 @@ impl EngineLink {
             health: LinkHealth::new(id, LinkKind::ViewFeed, now),
             context_version: None,
             refuses_standbys: false,
+            is_saturated: false,
             used_at: now,
             verified_version: None,
         }
@@ -160,7 +163,9 @@ impl EngineLink {
             self.progress.record_partial_receive(time);
         }
         self.frontier.repeat_log_advance();
-        self.standbys.expire_fetches(now);
+        if !self.is_saturated {
+            self.standbys.expire_fetches(now);
+        }
         if !self.is_unused() {
             self.used_at = now;
         }

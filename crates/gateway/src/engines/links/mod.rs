@@ -224,6 +224,7 @@ impl LinkSet {
     pub fn handle_availability_report(&mut self, id: LinkId, report: AvailabilityReport) {
         let Some(key) = self.find_key(id) else { return };
         self.links[key].refuses_standbys = report.refuses_standbys;
+        self.links[key].is_saturated = report.is_busy || report.has_fetch_backlog;
         self.selector.set_report(self.links[key].get_address(), report);
     }
 
@@ -360,7 +361,7 @@ impl LinkSet {
             let address = link.get_address().clone();
             link.fetches.expire_fetches(now, |request_id, key| {
                 let (spec, minimum_version) = get_target(key, request_id);
-                self.selector.is_busy(&address)
+                link.is_saturated
                     && self.selector.get_availability(&address, spec) == Availability::Current
                     && Some(minimum_version) <= highest_frontier
             });

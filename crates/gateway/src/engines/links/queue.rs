@@ -25,7 +25,7 @@ const TENANT_FETCH_COUNT_MAX: usize = 32;
 /// future version cannot block the others.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// Once this many expired fetches are unanswered, those that wait only for their turn on a busy engine stay in flight.
+/// Once this many expired fetches are unanswered, those that wait only for their turn on a saturated engine stay in flight.
 const EXPIRED_COUNT_MAX: usize = 512;
 
 /// No further fetch joins a link's send queue of this size, so large parameters cannot make it overflow.
