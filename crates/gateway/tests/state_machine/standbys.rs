@@ -1,6 +1,8 @@
 //! Standby views and their promotions.
 
-use livejoin_cluster::MemberState;
+use std::time::Duration;
+
+use livejoin_cluster::{MemberState, Node};
 use livejoin_protocol::view::{EndCause, ResetReason};
 
 use crate::harness::{Cluster, LIST_COUNT};
@@ -158,4 +160,31 @@ fn share_the_fetches_as_soon_as_all_engines_have_returned() {
     engine_indexes.sort_unstable();
     expected_indexes.sort_unstable();
     assert_eq!(engine_indexes, expected_indexes);
+}
+
+#[test]
+fn declare_no_engine_failed_for_a_short_pause_of_the_gateway() {
+    let (mut cluster, ..) = start_with_standby();
+    // Each pause starts at another time between two heartbeats.
+    for _ in 0..10 {
+        cluster.network.elapsed += Duration::from_millis(300);
+        cluster.call_gateway(|gateway, network| gateway.poll(network));
+        cluster.run_for_ms(1030);
+    }
+    assert_eq!(cluster.metrics.engine_failures.get(), 0);
+}
+
+#[test]
+fn return_to_an_engine_only_30_s_after_its_last_short_pause() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    for _ in 0..3 {
+        cluster.engines[engine_index].is_paused = true;
+        commit_for_ms(&mut cluster, 0, 600);
+        cluster.engines[engine_index].is_paused = false;
+        cluster.run_for_ms(29_000);
+    }
+    assert_eq!(cluster.metrics.moved_views.get(), 1);
+    cluster.run_for_ms(2000);
+    cluster.assert_current(client);
+    assert_eq!((cluster.find_serving_engine(0), cluster.metrics.fetches.get()), (engine_index, 1));
 }

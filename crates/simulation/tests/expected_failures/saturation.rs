@@ -94,6 +94,25 @@ fn keep_up_with_a_load_that_the_engines_hold_without_standbys() {
 }
 
 #[test]
+fn drop_the_standbys_that_get_no_time_and_fail_over_to_their_replacements() {
+    let mut scenario = Scenario::start(true);
+    let (engine_metrics, gateway_metrics) =
+        (scenario.simulation.cluster.engine_metrics.clone(), scenario.simulation.cluster.gateway_metrics.clone());
+    scenario.run_load(700, 25 * SECOND);
+    assert!(engine_metrics.dropped_standbys.get() > 0);
+    assert_eq!(gateway_metrics.moved_views.get(), 0);
+
+    scenario.simulation.cluster.config.engine_row_duration = Duration::ZERO;
+    scenario.run_load(10, 63 * SECOND);
+    assert_eq!(gateway_metrics.standby_views.get(), TEAM_COUNT);
+    let fetch_count = gateway_metrics.fetches.get();
+    let engine = scenario.simulation.cluster.list_nodes(Role::Engine).start;
+    scenario.simulation.cluster.crash_process(engine, false);
+    assert!(scenario.measure_slowest_delivery(10, 2 * SECOND) <= SECOND / 2);
+    assert_eq!(gateway_metrics.fetches.get(), fetch_count);
+}
+
+#[test]
 fn recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine() {
     const ROWS_PER_SECOND: i64 = 400;
     let mut scenario = Scenario::start(true);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::{Priority, Role};
 use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
+use livejoin_test_network::LinkLimits;
 
 use crate::list_view_counts;
 
@@ -215,4 +216,61 @@ fn keep_most_views_on_a_paused_engine_while_the_other_has_no_capacity() {
     drop((standby_reservations, resume_reservations));
     simulation.run_for(SECOND / 2);
     assert_eq!(list_view_counts(&mut simulation)[1 - engine_index], TEAM_COUNT as u64);
+}
+
+fn count_indexed_rows(simulation: &mut Simulation, engine: usize) -> u64 {
+    let (process, endpoint) = simulation.cluster.access_process(engine).unwrap();
+    process.get_node_mut().get_status(&endpoint)["row_count"].as_u64().unwrap()
+}
+
+#[test]
+fn index_the_changes_of_a_standby_partition_only_once_they_are_due() {
+    const RECORD_COUNT: u64 = 20;
+    let mut scenario =
+        Scenario::start(SimulationConfig { tab_count: 1, slice_rows_max: Some(1024), ..Default::default() });
+    let engines = [scenario.serving_engine, scenario.standby_engine];
+    let count_rows = |scenario: &mut Scenario| engines.map(|it| count_indexed_rows(&mut scenario.simulation, it));
+    assert_eq!(count_rows(&mut scenario), [0, 0]);
+    (1..=RECORD_COUNT).for_each(|index| scenario.commit_record([create_issue(index as i64, 0)]));
+    scenario.simulation.run_for(RECORD_INTERVAL);
+    // The scores read the whole table, which is a second input and is never deferred.
+    assert_eq!(count_rows(&mut scenario), [2 * RECORD_COUNT, RECORD_COUNT]);
+    scenario.simulation.run_for(5 * SECOND / 2);
+    assert_eq!(count_rows(&mut scenario), [2 * RECORD_COUNT; 2]);
+}
+
+#[test]
+fn return_all_views_of_a_partition_within_one_round_trip() {
+    const TEAM_COUNT: i64 = 1000;
+    const LINK_DELAY: Duration = Duration::from_millis(50);
+    let config = SimulationConfig {
+        engine_count: 2,
+        gateway_count: 1,
+        partition_count: 1,
+        tab_count: 40,
+        team_count: TEAM_COUNT,
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    simulation.run_for(3 * SECOND);
+    for team_id in 0..TEAM_COUNT {
+        simulation.tabs[team_id as usize % 40].subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+    }
+    simulation.run_for(10 * SECOND);
+    let metrics = simulation.cluster.gateway_metrics.clone();
+    assert_eq!(metrics.standby_views.get(), TEAM_COUNT);
+    let engine_index = list_view_counts(&mut simulation).iter().position(|count| *count == TEAM_COUNT as u64).unwrap();
+    let engine = simulation.cluster.list_nodes(Role::Engine).start + engine_index;
+    simulation.cluster.network.limit_links(engine, LinkLimits { bytes_per_second: u32::MAX, extra_delay: LINK_DELAY });
+    simulation.cluster.hosts[engine].is_paused = true;
+    simulation.run_for(2 * SECOND);
+    simulation.cluster.hosts[engine].is_paused = false;
+    assert_eq!(metrics.moved_views.get(), TEAM_COUNT as u64);
+
+    simulation.run_until_satisfied(|_| {
+        (metrics.moved_views.get() == TEAM_COUNT as u64).then(|| "no view has returned".to_owned())
+    });
+    simulation.run_for(2 * LINK_DELAY);
+    assert_eq!(metrics.moved_views.get(), 2 * TEAM_COUNT as u64);
 }

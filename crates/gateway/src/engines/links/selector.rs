@@ -3,7 +3,7 @@
 //! A view goes to the healthiest replica of its partition. Among equals it goes to the one in the gateway's zone, and else
 //! to the placement's first choice. If that engine reports that it cannot serve the partition, or a whole table of the
 //! view's query, the view goes to any working engine that can, even one that the member list lacks.
-//! A route leaves a working replica only for a first choice that is healthy and [stable](super::stability).
+//! A route leaves a working replica only for a first choice that is as healthy, and [stable](super::stability).
 //! The views of a hot partition are [spread](super::spread) over more engines.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -255,7 +255,7 @@ impl EngineSelector {
     fn should_return(&self, source: &Address, target: &Address) -> bool {
         self.is_busy(source)
             || self.is_draining(source)
-            || (self.get_health(target) == Health::Healthy && !self.stability.is_unstable(target))
+            || (self.get_health(target) <= self.get_health(source) && !self.stability.is_unstable(target))
     }
 
     /// Returns the first healthy engine of the bucket that has reported that it can serve it.
