@@ -6,6 +6,9 @@ use livejoin_protocol::versioning::ProtocolVersion;
 use livejoin_protocol::{Address, Message};
 use serde::{Deserialize, Serialize};
 
+/// The lowest limit on a link's queue for which a node may wait. Smaller writes are not followed by a poll.
+pub const PACED_QUEUE_BYTES_MIN: usize = 64 << 10;
+
 /// Identifies a link within one process. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -70,7 +73,7 @@ pub trait Environment {
         self.get_partial_receive_time(link).is_some_and(|time| self.get_time() < time + period)
     }
 
-    /// Returns the bytes queued on `link`. Once it has asked, the node is polled whenever this link's queue drains.
+    /// Returns the bytes queued on `link`. The node is polled when a queue that has reached `PACED_QUEUE_BYTES_MIN` drains.
     fn get_queued_bytes(&self, link: LinkId) -> usize;
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use livejoin_cluster::{Environment, Keepalive, LinkId, Member, MemberState, Node, Role};
+use livejoin_cluster::{Environment, Keepalive, LinkId, Member, MemberState, Node, PACED_QUEUE_BYTES_MIN, Role};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderResponse, SnapshotChunk};
 use livejoin_runtime::{LINK_QUEUE_BYTES_MAX, LocalHandle, NodeOptions, NodeRuntime, ReservedPort, block_on_local};
@@ -23,6 +23,9 @@ struct TestNode {
     closed_links: Vec<LinkId>,
     members: Vec<Member>,
     blocking_drop: Option<BlockingDrop>,
+    /// Each poll sends one of them, and notes the queue that it has left.
+    paced_messages: Vec<(LinkId, Message)>,
+    queue_sizes: Vec<usize>,
 }
 
 /// Dropping it blocks until the channel's sender is dropped.
@@ -51,6 +54,10 @@ impl Node for TestNode {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        if let Some((link, message)) = self.paced_messages.pop() {
+            environment.send_message(link, message);
+            self.queue_sizes.push(environment.get_queued_bytes(link));
+        }
         environment.get_time() + Duration::from_secs(3600)
     }
 
@@ -202,6 +209,27 @@ fn send_the_keepalive_while_a_call_occupies_the_node() {
         });
     });
     server_thread.join().unwrap();
+}
+
+#[test]
+fn poll_again_after_a_write_only_if_its_queue_was_long() {
+    run_test(async |server| {
+        server.handle.call(|node, _| node.should_echo = false);
+        let client = RunningNode::start("engine", Some(&server), None);
+        let link = client.send_messages(&server, &[build_message(0, 0)]);
+        server.wait_until(|node| node.received.len() == 1).await;
+        let queue_messages = |payload_bytes| {
+            client.handle.call(|node, _| node.paced_messages = vec![(link, build_message(1, payload_bytes)); 200]);
+        };
+        queue_messages(PACED_QUEUE_BYTES_MIN);
+        server.wait_until(|node| node.received.len() == 201).await;
+        assert!(client.handle.inspect_node(|node| node.queue_sizes.iter().all(|&size| size >= PACED_QUEUE_BYTES_MIN)));
+
+        queue_messages(100);
+        server.wait_until(|node| node.received.len() > 201).await;
+        // Only a change of the members causes a further poll.
+        assert!(client.handle.inspect_node(|node| node.paced_messages.len() > 190));
+    });
 }
 
 fn check_message_delivery(encryption_argument: &str) {

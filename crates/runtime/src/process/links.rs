@@ -100,7 +100,7 @@ impl LinkTable {
         }
     }
 
-    /// Writes the link's queue. Returns whether the node needs a poll, because the link failed or drained.
+    /// Writes the link's queue. Returns whether the node needs a poll, because the link failed or a long queue drained.
     pub fn flush_link(&mut self, link_id: LinkId) -> bool {
         let Some(link) = self.links.get_mut(&link_id) else { return false };
         link.is_flush_scheduled = false;
@@ -108,12 +108,11 @@ impl LinkTable {
             outbox.flush_messages();
             return false;
         }
-        let was_queued = link.get_queued_bytes() > 0;
         if let Poll::Ready(Err(error)) = link.poll_flush(&self.metrics) {
             self.fail_link(link_id, &error);
             return true;
         }
-        was_queued && link.is_paced.get() && link.get_queued_bytes() == 0
+        link.get_queued_bytes() == 0 && std::mem::take(&mut link.is_drain_awaited)
     }
 
     /// Flushes every link that got a message since the last call. Returns whether the node needs another poll.
@@ -195,9 +194,6 @@ impl Environment for LinkTable {
     }
 
     fn get_queued_bytes(&self, link_id: LinkId) -> usize {
-        self.links.get(&link_id).map_or(0, |link| {
-            link.is_paced.set(true);
-            link.get_queued_bytes()
-        })
+        self.links.get(&link_id).map_or(0, Link::get_queued_bytes)
     }
 }

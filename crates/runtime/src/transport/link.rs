@@ -1,6 +1,5 @@
 //! The buffers of one link. An idle link holds no receive buffer: reads go to a buffer that all links share.
 
-use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
@@ -8,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
 
+use livejoin_cluster::PACED_QUEUE_BYTES_MIN;
 use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError, read_frame_size};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -94,8 +94,8 @@ pub(crate) struct Link {
     pub is_flush_scheduled: bool,
     /// As `Environment::has_unread_input`. Always false for a link of a link thread.
     pub has_unread_input: bool,
-    /// Whether the node has ever asked for this link's queue length, and so may be waiting for it to drain.
-    pub is_paced: Cell<bool>,
+    /// Whether the queue has reached `PACED_QUEUE_BYTES_MIN` since it last drained, so that the node may be waiting for it.
+    pub is_drain_awaited: bool,
     /// The connection and the waker of the task that reads it. `None` until the handshake completes.
     connection: Option<(Connection, Waker)>,
     pub encoder: FrameEncoder,
@@ -127,6 +127,7 @@ impl Link {
 
     pub fn queue_message(&mut self, message: &Message) -> Result<(), LinkError> {
         self.encoder.append_frame(message, &mut self.queued)?;
+        self.is_drain_awaited |= self.get_queued_bytes() >= PACED_QUEUE_BYTES_MIN;
         match self.get_queued_bytes() {
             queued_bytes if queued_bytes > LINK_QUEUE_BYTES_MAX => Err(LinkError::QueueOverflow { queued_bytes }),
             _ => Ok(()),
