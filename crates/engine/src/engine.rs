@@ -556,14 +556,17 @@ impl Node for Engine {
         let work_started_at = environment.get_time();
         let replica_deadline = self.run_replica(environment);
         let mut has_read_rows = self.exchange_reads(environment);
-        let read_deadline = has_read_rows.then_some(now);
+        let mut has_unfinished_plans = false;
         // The store answers at once from its cache, so the plans that asked can finish before the batches are sent.
         // These rounds are short and start no fetch, since the log is read only between polls.
         for _ in 0..READ_ROUND_COUNT_MAX {
             let Some(replica) = self.replica.as_mut().filter(|_| has_read_rows) else { break };
-            replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT, environment.get_time());
+            has_unfinished_plans =
+                replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT, environment.get_time());
             has_read_rows = self.exchange_reads(environment);
         }
+        let has_backlog = self.replica.as_ref().is_some_and(EngineReplica::can_apply_backlog);
+        let read_deadline = (has_read_rows || has_unfinished_plans || has_backlog).then_some(now);
         if let Some(EngineReplica { cost_meter, dataflow, views, metrics, .. }) = &mut self.replica {
             let work_ended_at = environment.get_time();
             cost_meter.count_poll(dataflow, work_ended_at - work_started_at);
