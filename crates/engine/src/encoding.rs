@@ -1,5 +1,6 @@
 //! Encodes a delta for clients, once for all of a view's subscriptions.
 
+use bytes::Bytes;
 use livejoin_dataflow::Delta;
 use livejoin_protocol::change::{ChangeWriter, Compression, ResultChange};
 use livejoin_protocol::view::Handle;
@@ -44,9 +45,15 @@ impl ChangeEncoder {
         Handle { log_tag: self.log_tag, query_tag: self.query_tag, checksum }
     }
 
-    pub fn encode_change(&mut self, delta: &Delta, compression: Compression) -> ResultChange {
+    /// See [`ChangeWriter::finish_body_into`].
+    pub fn encode_change(
+        &mut self,
+        delta: &Delta,
+        compression: Compression,
+        copy_bytes: impl FnOnce(&[u8]) -> Bytes,
+    ) -> ResultChange {
         append_operations(&mut self.writer, delta, self.column_count);
-        let body = self.writer.finish_body_with(compression);
+        let body = self.writer.finish_body_into(compression, copy_bytes);
         ResultChange { handle: self.create_handle(delta.checksum), row_count: delta.row_count, body }
     }
 

@@ -20,6 +20,7 @@ use livejoin_protocol::view::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::delta_slab::detach_body;
 use crate::detached_results::DetachedResults;
 use crate::fetches::FetchId;
 use crate::frontier::PublishedFrontier;
@@ -185,7 +186,8 @@ impl GatewayLink {
         self.events.push(event);
     }
 
-    fn withhold_event(&mut self, event: ViewEvent) {
+    fn withhold_event(&mut self, mut event: ViewEvent) {
+        event.get_body_mut().into_iter().for_each(detach_body);
         if let Some(notice) = self.withheld.push_event(event) {
             self.push_event(notice);
         }
@@ -632,6 +634,17 @@ mod tests {
         assert_eq!(BTreeSet::from_iter(link.views.keys().map(|view| view.0)), [0, 1, 20].into());
         assert_eq!(gateways.closed_subscribers.len(), 18);
         assert!(link.event_bytes + link.withheld.get_size_bytes() < 21 << 20);
+    }
+
+    #[test]
+    fn keep_no_shared_block_for_a_withheld_delta() {
+        let (mut gateways, view) = (add_deltas([1500 << 10]), ViewId(0));
+        let (block, mut change) = (bytes::Bytes::from(vec![0; 1000]), create_change(0));
+        change.body.wrap_buffer(|_| block.slice(..100));
+        let event =
+            ViewEvent::Delta { view, version: Version::INITIAL, commit_unix_time_us: 0, previous_checksum: 0, change };
+        gateways.add_change(Subscriber { link: LINK, view }, event);
+        assert!(block.is_unique() && gateways.closed_subscribers.is_empty());
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod bases;
 mod costs;
 mod deferred_records;
 mod delays;
+mod delta_slab;
 mod detached_results;
 mod encoding;
 mod engine;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use livejoin_cluster::Priority;
 use livejoin_data::PartitionId;
 use livejoin_dataflow::{Delta, PlanId, ViewError, ViewId};
@@ -13,6 +14,7 @@ use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::delta_slab::DeltaSlab;
 use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
 use crate::partitions::PartitionViews;
@@ -76,7 +78,16 @@ impl QueryState {
 
 impl QueryState {
     pub fn encode_change(&mut self, delta: &Delta, compression: Compression) -> ResultChange {
-        let change = self.encoder.encode_change(delta, compression);
+        self.encode_change_into(delta, compression, Bytes::copy_from_slice)
+    }
+
+    fn encode_change_into(
+        &mut self,
+        delta: &Delta,
+        compression: Compression,
+        copy_bytes: impl FnOnce(&[u8]) -> Bytes,
+    ) -> ResultChange {
+        let change = self.encoder.encode_change(delta, compression, copy_bytes);
         self.count_rows(delta);
         self.encoded_bytes += change.body.get_operations().len() as u64;
         change
@@ -108,6 +119,7 @@ pub(crate) struct Views {
     /// The views that have got their first result since `drain_hydration_events`.
     hydration_events: Vec<ViewId>,
     recent_events: RecentEvents,
+    delta_slab: DeltaSlab,
 }
 
 impl Views {
@@ -118,6 +130,7 @@ impl Views {
             partitions: FxHashMap::default(),
             hydration_events: Vec::new(),
             recent_events: RecentEvents::new(recent_event_bytes_max),
+            delta_slab: DeltaSlab::default(),
         }
     }
 
@@ -303,11 +316,11 @@ impl Views {
     ) -> usize {
         let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+        // A standby's change is sent only after a promotion, so it is not worth compressing.
+        let compression = if view.is_standby { Compression::None } else { Compression::Default };
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
-            // A standby's change is sent only after a promotion, so it is not worth compressing.
-            None if view.is_standby => state.encode_change(delta, Compression::None),
-            None => state.encode_change(delta, Compression::Default),
+            None => state.encode_change_into(delta, compression, |bytes| self.delta_slab.copy_bytes(bytes)),
         };
         state.delta_count += 1;
         let mut sent_bytes = 0;

@@ -161,6 +161,15 @@ impl ChangeWriter {
 
     /// As `finish_body`, with `compression` for the last block.
     pub fn finish_body_with(&mut self, compression: Compression) -> ChangeBody {
+        self.finish_body_into(compression, Bytes::copy_from_slice)
+    }
+
+    /// As `finish_body_with`. `copy_bytes` allocates the body, unless that is large.
+    pub fn finish_body_into(
+        &mut self,
+        compression: Compression,
+        copy_bytes: impl FnOnce(&[u8]) -> Bytes,
+    ) -> ChangeBody {
         self.finish_block(compression);
         self.encoding.extend_from_slice(self.keys.as_flattened());
         let key_count = self.keys.len() as u32;
@@ -169,7 +178,7 @@ impl ChangeWriter {
             let encoding = std::mem::take(self).encoding.into_boxed_slice().into();
             return ChangeBody { encoding, key_count, expanded_bytes };
         }
-        let encoding = Bytes::copy_from_slice(&self.encoding);
+        let encoding = copy_bytes(&self.encoding);
         self.encoding.clear();
         self.keys.clear();
         ChangeBody { encoding, key_count, expanded_bytes }
