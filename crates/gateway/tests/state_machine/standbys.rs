@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use livejoin_cluster::{MemberState, Node};
+use livejoin_protocol::timing::PROBE_INTERVAL;
 use livejoin_protocol::view::{EndCause, ResetReason};
 
 use crate::harness::{Cluster, LIST_COUNT};
@@ -25,6 +26,16 @@ fn list_standby_engines(cluster: &Cluster) -> Vec<usize> {
 
 fn set_engines_cold(cluster: &mut Cluster, is_cold: bool) {
     cluster.engines.iter_mut().for_each(|engine| engine.is_cold = is_cold);
+}
+
+#[test]
+fn close_the_standby_of_a_closed_view_at_the_next_tick() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    cluster.unsubscribe_view(client, 1);
+    cluster.run_for_ms(2);
+    assert_eq!((cluster.count_views(engine_index), list_standby_engines(&cluster).len()), (0, 1));
+    cluster.run_for_ms(PROBE_INTERVAL.as_millis() as u64);
+    assert!(list_standby_engines(&cluster).is_empty());
 }
 
 #[test]

@@ -166,6 +166,7 @@ impl EngineLink {
         if !self.is_saturated {
             self.standbys.expire_fetches(now);
         }
+        self.standbys.take_unused_ids().into_iter().for_each(|id| self.close_view(id));
         if !self.is_unused() {
             self.used_at = now;
         }

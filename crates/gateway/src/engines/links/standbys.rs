@@ -29,6 +29,8 @@ pub struct LinkStandbys {
     /// The requests since the last `send_requests`. A view that is in both was demoted first.
     demotions: Vec<ViewId>,
     promotions: BTreeMap<ViewId, Promotion>,
+    /// The standbys of the views that were closed since the last tick.
+    unused_ids: Vec<ViewId>,
 }
 
 impl LinkStandbys {
@@ -82,6 +84,17 @@ impl LinkStandbys {
         self.keys.remove(&id);
         self.finish_fetch(id);
         !self.queued_ids.remove(&id)
+    }
+
+    /// The engine learns it at the next tick, with the fetches of new standbys. A request of its own would wake the engine.
+    pub fn remove_unused_standby(&mut self, id: ViewId) {
+        if self.remove_standby(id) {
+            self.unused_ids.push(id);
+        }
+    }
+
+    pub(super) fn take_unused_ids(&mut self) -> Vec<ViewId> {
+        std::mem::take(&mut self.unused_ids)
     }
 
     pub fn promote_standby(&mut self, promotion: Promotion) {

@@ -198,7 +198,7 @@ impl ViewTable {
             return cursors.get(index).copied();
         }
         self.close_view(links, key);
-        self.close_other_standbys(links, key, None);
+        self.close_unused_standbys(links, key);
         self.unrouted_views.remove(&key);
         let view = self.views.remove(key).expect("a cursor's view exists");
         self.keys_by_spec.remove(&view.spec);

@@ -79,6 +79,14 @@ impl ViewTable {
         }
     }
 
+    /// For a view that has lost its last cursor.
+    pub(super) fn close_unused_standbys(&mut self, links: &mut LinkSet, key: ViewKey) {
+        while let Some(&Standby { link, id, .. }) = self.views[key].standbys.first() {
+            self.views[key].replace_standby(links, link, None);
+            links[link].standbys.remove_unused_standby(id);
+        }
+    }
+
     pub fn close_other_standbys(&mut self, links: &mut LinkSet, key: ViewKey, kept_link: Option<LinkKey>) {
         while let Some(standby) = self.views[key].standbys.iter().find(|standby| Some(standby.link) != kept_link) {
             self.close_standby(links, key, standby.link);
