@@ -22,7 +22,7 @@ use crate::engines::Engines;
 use crate::freshness::Freshness;
 use crate::isolation::Isolation;
 use crate::log_succession::{ConfiguredLog, LogSuccession};
-use crate::merge::MergeCache;
+use crate::merge::{MergeCache, RecentMerges};
 use crate::staleness_report::StalenessReport;
 use crate::subjects::CHARGED_BYTES_MIN;
 use crate::sweep::Sweep;
@@ -91,6 +91,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             directory: Directory::default(),
             tenant_claim: None,
             merge_cache: MergeCache::default(),
+            recent_merges: RecentMerges::default(),
             catalog: None,
             log_tag: 0,
             timelines: TimelineHistory::default(),

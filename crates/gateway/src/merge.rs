@@ -1,8 +1,48 @@
-//! Shares the large merges of changes.
+//! Shares the merges of changes.
 
 use livejoin_protocol::change::{ChangeBody, DecodeError, ResultChange};
+use livejoin_protocol::view::Handle;
 
 use crate::output::SHARED_BYTES_MIN;
+use crate::subjects::CHARGED_BYTES_MIN;
+
+const RECENT_MERGE_COUNT: usize = 256;
+/// A body of this size is charged to no subject, so any connection may use it.
+const RECENT_MERGE_BYTES_MAX: usize = CHARGED_BYTES_MIN / 4;
+
+/// The recent small merges of deltas. The connections of one view fall behind together, and then need the same merge.
+///
+/// A handle identifies a view's rows and their order, so any change between two handles can replace any other.
+pub(crate) struct RecentMerges {
+    /// Direct-mapped by the checksums.
+    entries: Vec<Option<([Handle; 2], ChangeBody)>>,
+}
+
+impl Default for RecentMerges {
+    fn default() -> Self {
+        Self { entries: vec![None; RECENT_MERGE_COUNT] }
+    }
+}
+
+impl RecentMerges {
+    /// Returns a change from the result of the first of `handles` to that of the second, which `merge` can compute.
+    pub fn get_or_merge(
+        &mut self,
+        handles: [Handle; 2],
+        merge: impl FnOnce() -> Result<ChangeBody, DecodeError>,
+    ) -> Result<ChangeBody, DecodeError> {
+        let hash = handles[0].checksum.wrapping_mul(2).wrapping_add(handles[1].checksum);
+        let entry = &mut self.entries[hash as usize % RECENT_MERGE_COUNT];
+        if let Some((_, body)) = entry.as_ref().filter(|(cached_handles, _)| *cached_handles == handles) {
+            return Ok(body.clone());
+        }
+        let body = merge()?;
+        if body.get_size_bytes() <= RECENT_MERGE_BYTES_MAX {
+            *entry = Some((handles, body.clone()));
+        }
+        Ok(body)
+    }
+}
 
 /// The large merges of one write, so that a connection's subscriptions to one view share one.
 #[derive(Default)]

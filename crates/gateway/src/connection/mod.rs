@@ -43,7 +43,7 @@ use crate::catalog::Catalog;
 use crate::directory::Directory;
 use crate::engines::{Engines, Wait};
 use crate::freshness::Freshness;
-use crate::merge::MergeCache;
+use crate::merge::{MergeCache, RecentMerges};
 use crate::output::MessageFormat;
 use crate::request_memory::RequestCharge;
 use crate::{
@@ -74,6 +74,7 @@ pub(crate) struct Services {
     pub directory: Directory,
     /// Of the connection that is being served.
     pub merge_cache: MergeCache,
+    pub recent_merges: RecentMerges,
     /// Present whenever a connection exists.
     pub catalog: Option<Catalog>,
     /// Of the context that `catalog` is from.

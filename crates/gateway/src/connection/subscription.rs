@@ -258,7 +258,7 @@ impl Subscription {
         message: ResultsMessage,
         version: Version,
     ) -> Result<(), DecodeError> {
-        let Services { engines, output, merge_cache, metrics, unix_time_us, .. } = services;
+        let Services { engines, output, merge_cache, recent_merges, metrics, unix_time_us, .. } = services;
         let is_first = message == ResultsMessage::Subscribed;
         if !is_first && engines.is_cursor_idle(self.result) {
             return Ok(());
@@ -272,7 +272,13 @@ impl Subscription {
             Some((0, change)) => (change.handle, &change.body),
             Some((_, last_change)) => {
                 let merge = || self.merge_changes(engines, metrics, connection, version);
-                (last_change.handle, &merge_cache.get_or_merge(changes.clone(), merge)?)
+                let mut merge = || merge_cache.get_or_merge(changes.clone(), merge);
+                // Without an answer among the changes, they start at the client's result.
+                let body = match engines.get_client_handle(self.result).filter(|_| kind.is_none() && !is_first) {
+                    Some(handle) => recent_merges.get_or_merge([handle, last_change.handle], merge)?,
+                    None => merge()?,
+                };
+                (last_change.handle, &{ body })
             }
         };
         let is_rewound = engines.is_result_discarded(self.result);

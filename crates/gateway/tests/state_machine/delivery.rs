@@ -277,3 +277,25 @@ fn merge_each_large_first_result_once_with_the_changes_that_followed_it() {
     cluster.assert_current(client);
     assert_eq!(cluster.metrics.merges.get(), 2);
 }
+
+#[test]
+fn merge_the_same_deltas_once_for_all_connections_of_a_view() {
+    let mut cluster = Cluster::start();
+    let clients = [(); 4].map(|()| cluster.add_client(&[("items", 0)]));
+    for (index, client) in clients.into_iter().enumerate() {
+        cluster.set_blocked(client, true);
+        // The first client lacks one more delta than the others.
+        if index == 0 {
+            cluster.commit_change(0);
+            cluster.run_for_ms(1);
+        }
+    }
+    for _ in 0..4 {
+        cluster.commit_change(0);
+        cluster.run_for_ms(1);
+    }
+    clients.into_iter().for_each(|client| cluster.set_blocked(client, false));
+    cluster.run_for_ms(1);
+    clients.into_iter().for_each(|client| cluster.assert_current(client));
+    assert_eq!(cluster.metrics.merges.get(), 2);
+}
