@@ -13,6 +13,10 @@ const BLOCK_BITS: u32 = 12;
 pub(crate) const SLAB_BYTES: usize = 128 << 10;
 const NO_BLOCK: u16 = u16::MAX;
 
+/// A slab with this many free blocks keeps taking the inserts until it is full. Otherwise a size class that shrinks would
+/// spread its few inserts over the slabs that are being emptied, and release none of them.
+const SPARSE_FREE_BLOCK_COUNT_MIN: usize = 16;
+
 /// Block sizes are multiples of 8 up to this size, and then grow in 16 steps per doubling.
 const LINEAR_BYTES_MAX: usize = 256;
 
@@ -61,6 +65,11 @@ impl Slab {
     #[inline]
     fn is_full(&self) -> bool {
         usize::from(self.used_count) == self.get_block_count()
+    }
+
+    #[inline]
+    fn is_sparse(&self) -> bool {
+        usize::from(self.used_count) + SPARSE_FREE_BLOCK_COUNT_MIN <= self.get_block_count()
     }
 
     /// The first slab of a size class grows by doubling, so that a small table stays small.
@@ -196,11 +205,13 @@ impl Arena {
 
     pub fn remove_entry(&mut self, address: Address) {
         let (slab_index, block) = address.split();
-        let slab = &mut self.slabs[slab_index];
+        let slab = &self.slabs[slab_index];
         if slab.is_full() {
-            self.size_classes[get_size_class(slab.block_bytes as usize).0].open_slabs.push(slab_index as u32);
+            let open_slabs = &mut self.size_classes[get_size_class(slab.block_bytes as usize).0].open_slabs;
+            let is_last_sparse = open_slabs.last().is_some_and(|&index| self.slabs[index as usize].is_sparse());
+            open_slabs.insert(open_slabs.len() - usize::from(is_last_sparse), slab_index as u32);
         }
-        slab.free_block(block);
+        self.slabs[slab_index].free_block(block);
     }
 }
 
@@ -215,6 +226,24 @@ mod tests {
             assert!((byte_count..byte_count + 8 + byte_count / 16).contains(&block_bytes), "{byte_count}");
             assert_eq!(index, previous.0 + usize::from(block_bytes > previous.1), "{byte_count}");
         }
+    }
+
+    /// The row of an idempotency key grows with its position, except for the few keys whose hash has a short encoding.
+    #[test]
+    fn release_the_slabs_of_a_size_class_that_keeps_getting_a_few_inserts() {
+        let (mut arena, mut addresses, live_count) = (Arena::default(), std::collections::VecDeque::new(), 200_000);
+        for index in 0..2 * live_count {
+            let row_bytes = if index < live_count || index % 128 == 0 { 14 } else { 15 };
+            addresses.push_back(arena.insert_entry(Entry {
+                key: &[7; 16],
+                row: &[7; 15][..row_bytes],
+                is_compressed: false,
+            }));
+            if index >= live_count {
+                arena.remove_entry(addresses.pop_front().unwrap());
+            }
+        }
+        assert!(arena.count_allocated_bytes() < 44 * live_count, "{}", arena.count_allocated_bytes());
     }
 
     #[test]
