@@ -32,10 +32,14 @@ pub fn append_change(output: &mut Vec<u8>, change: Change<'_>) {
     output.extend_from_slice(change.row.unwrap_or_default());
 }
 
-fn append_varint(output: &mut Vec<u8>, value: u64) {
-    let mut buffer = [0; 10];
-    let length = value.encode_var(&mut buffer);
-    output.extend_from_slice(&buffer[..length]);
+/// Encoding into a buffer would cost a call of `memcpy` for a few bytes.
+#[inline]
+fn append_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
 /// Iterates over encoded changes. Iteration panics on malformed bytes: verify their checksum or call

@@ -14,12 +14,12 @@ use std::time::Instant;
 use livejoin_data::{Change, Schema, StreamId};
 use livejoin_progress::Version;
 use livejoin_writer::{
-    ClockUpdate, KeyBuckets, LogWriter, MutationId, OpenCommit, Router, RowStore, UndoLog, delete_expired_keys,
-    update_clock,
+    ClockUpdate, KeyBuckets, LogWriter, MutationId, OpenCommit, Router, RowReplacement, RowStore, UndoLog,
+    delete_expired_keys, update_clock,
 };
 
 use crate::idempotency::IdempotentRequest;
-use crate::transaction::{NetChange, Operations, WriteSet};
+use crate::transaction::{Operations, WriteSet};
 use crate::{ApiError, Precondition, Transaction};
 
 /// The operations that one call validates, and the keys that it changes: about 5 ms of work.
@@ -86,8 +86,11 @@ impl OpenCommit for Context<'_> {
         self.store
     }
 
-    fn apply_change(&mut self, stream: StreamId, Change { key, row, .. }: Change<'_>) {
-        apply_change(self, NetChange { stream, key, row, compressed_row: None });
+    fn replace_row(&mut self, replacement: RowReplacement<'_>) {
+        let Self { store, undo_log, writer, router, .. } = self;
+        let position = writer.get_version().position;
+        replacement
+            .apply_changes(store, undo_log, router, position, |stream, change| writer.add_change(stream, change));
     }
 
     fn add_log_change(&mut self, stream: StreamId, change: Change<'_>) {
@@ -96,9 +99,9 @@ impl OpenCommit for Context<'_> {
 }
 
 impl Executor {
-    pub fn new(seed: u64, store: &RowStore, now: Instant) -> Self {
+    pub fn new(store: &RowStore, now: Instant) -> Self {
         Self {
-            write_set: WriteSet::new(seed),
+            write_set: WriteSet::default(),
             buckets: KeyBuckets::new(store, now),
             unstored_rejections: BTreeMap::new(),
             version_row: Vec::new(),
@@ -223,7 +226,7 @@ impl Executor {
                 self.write_set.prefetch_changes(context.store, operations, keys.clone());
                 self.write_set.restore_updated_rows(context.schema, context.store, operations, keys.clone());
             }
-            self.write_set.visit_changes(operations, keys, |change| apply_change(context, change));
+            self.write_set.visit_changes(operations, keys, |replacement| context.replace_row(replacement));
         }
     }
 }
@@ -232,13 +235,4 @@ impl Executor {
 fn resolve_routes(Context { store, writer, router, .. }: &mut Context<'_>) -> bool {
     let position = writer.get_version().position;
     router.resolve_commit(store, position, SLICE_ROW_COUNT, |stream, change| writer.add_change(stream, change))
-}
-
-/// Adds a change to the writer's newest commit.
-fn apply_change(context: &mut Context<'_>, net_change: NetChange<'_>) {
-    let NetChange { stream, key, row, compressed_row } = net_change;
-    let change = Change { position: context.writer.get_version().position, key, row };
-    context.router.observe_change(context.store, stream.table, key, row);
-    context.undo_log.apply_change(context.store, stream, change, compressed_row);
-    context.writer.add_change(stream, change);
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use livejoin_data::{Change, Datum, PartitionId, Row, Schema, StreamId, encode_row};
 use livejoin_progress::Version;
 
-use crate::{RowAccess, RowStore, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
+use crate::{KeyLookup, PartitionedRow, RowAccess, RowReplacement, RowStore, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
 
 /// The promised 5 minutes, and a margin for the time between a commit and its response.
 const RETENTION: Duration = Duration::from_secs(330);
@@ -37,7 +37,7 @@ pub trait OpenCommit {
     fn get_schema(&self) -> &Schema;
     fn get_store(&self) -> &RowStore;
     /// Changes the store and the log.
-    fn apply_change(&mut self, stream: StreamId, change: Change<'_>);
+    fn replace_row(&mut self, replacement: RowReplacement<'_>);
     /// Changes only the log.
     fn add_log_change(&mut self, stream: StreamId, change: Change<'_>);
 }
@@ -87,25 +87,18 @@ impl KeyBuckets {
 
     /// Stores `row` in the current bucket, in place of an earlier row of `key`.
     pub fn write_key(&mut self, commit: &mut impl OpenCommit, key: &HashedKey, row: &[u8], now: Instant) {
-        let Version { timeline, position } = commit.get_version();
-        if now >= self.next_rotation_at || timeline != self.rotation_timeline {
+        if now >= self.next_rotation_at || commit.get_version().timeline != self.rotation_timeline {
             self.rotate_bucket(commit, now);
         }
         self.expiration_times[self.current_bucket] = now + RETENTION;
         self.copied_partition_counts[self.current_bucket] = 0;
         self.uncommitted_versions.insert(self.current_bucket, commit.get_version());
-        let stream = get_stream(self.current_bucket);
-        let previous_partition = commit.get_store().find_row(SYSTEM_TABLE, key).map(|(partition, _)| partition);
-        if let Some(partition) = previous_partition.filter(|&partition| partition != stream.partition) {
-            commit.apply_change(StreamId { partition, ..stream }, Change { position, key, row: None });
-        }
-        commit.apply_change(stream, Change { position, key, row: Some(row) });
+        write_system_row(commit, self.current_bucket, key, row);
     }
 
     /// Rotates only to an empty bucket, since a write postpones a bucket's expiry.
     fn rotate_bucket(&mut self, commit: &mut impl OpenCommit, now: Instant) {
-        let Version { timeline, position } = commit.get_version();
-        (self.next_rotation_at, self.rotation_timeline) = (now + BUCKET_DURATION, timeline);
+        (self.next_rotation_at, self.rotation_timeline) = (now + BUCKET_DURATION, commit.get_version().timeline);
         let is_empty = |&bucket: &usize| commit.get_store().iterate_keys(get_stream(bucket)).next().is_none();
         self.current_bucket = (FIRST_BUCKET..self.expiration_times.len()).find(is_empty).unwrap_or(self.current_bucket);
         self.expiration_times[self.current_bucket] = now + RETENTION;
@@ -113,7 +106,7 @@ impl KeyBuckets {
         if commit.get_schema().cluster_version >= 13 {
             let get_age = |&time: &Instant| RETENTION.saturating_sub(time.saturating_duration_since(now)).as_secs();
             let row = encode_row(self.expiration_times.iter().map(|time| Datum::Integer(get_age(time) as i64)));
-            commit.apply_change(get_stream(0), Change { position, key: AGES_KEY, row: Some(&row) });
+            write_system_row(commit, 0, AGES_KEY, &row);
         }
     }
 
@@ -125,8 +118,8 @@ impl KeyBuckets {
         });
     }
 
-    /// Returns a stored key that may be deleted, with its stream.
-    pub fn take_expired_key(&mut self, store: &RowStore, now: Instant) -> Option<(StreamId, HashedKey)> {
+    /// Returns a stored key that may be deleted.
+    pub fn take_expired_key(&mut self, store: &RowStore, now: Instant) -> Option<(HashedKey, KeyLookup)> {
         let is_expired = |bucket: usize| now >= self.expiration_times[bucket];
         if self.expired_keys.is_empty() && now >= self.next_scan_at {
             let buckets = (0..self.expiration_times.len()).filter(|&bucket| is_expired(bucket));
@@ -140,9 +133,14 @@ impl KeyBuckets {
         }
         // Since the scan, a rewind may have discarded the key, and a retry may have stored it again.
         let key = self.expired_keys.pop()?;
-        let bucket = store.find_row(SYSTEM_TABLE, &key)?.0.0 as usize;
-        is_expired(bucket).then(|| (get_stream(bucket), key))
+        let lookup = store.look_up_key(SYSTEM_TABLE, &key);
+        is_expired(lookup.get_partition()?.0 as usize).then_some((key, lookup))
     }
+}
+
+pub(crate) fn write_system_row(commit: &mut impl OpenCommit, bucket: usize, key: &[u8], row: &[u8]) {
+    let new_row = PartitionedRow { partition: get_stream(bucket).partition, row };
+    commit.replace_row(RowReplacement::look_up_key(commit.get_store(), SYSTEM_TABLE, key, Some(new_row)));
 }
 
 pub(crate) fn get_stream(bucket: usize) -> StreamId {

@@ -9,6 +9,7 @@ mod load_batch;
 mod log_writer;
 mod mutation_ids;
 mod node;
+mod replacement;
 mod replica;
 mod routing;
 mod spilled_writes;
@@ -24,6 +25,7 @@ pub use load_batch::{LoadBatch, LoadedTable};
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
 pub use mutation_ids::{MutationId, MutationIds, delete_expired_keys};
 pub use node::{NodeEvent, WriterNode};
+pub use replacement::RowReplacement;
 pub use replica::{
     BUILT_IN_TABLES, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, WriterReplica, list_streams,
 };
@@ -31,7 +33,8 @@ pub use routing::{FanOutLimits, Footprint, LoadRouter, LoadedRow, RouteMove, Rou
 pub use spilled_writes::{RowWrite, SpilledWrites};
 pub use staging::{PartitionedRow, TableStage};
 pub use store::{
-    RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure, prefetch_memory,
+    KeyLookup, RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure,
+    prefetch_memory,
 };
 pub use undo::UndoLog;
 pub use workers::ReplicaWorkers;

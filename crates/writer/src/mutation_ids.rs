@@ -17,8 +17,8 @@ use livejoin_data::{
 use livejoin_progress::Version;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::key_buckets::{FIRST_BUCKET, HashedKey, KeyBuckets, OpenCommit, get_stream};
-use crate::{LogWriter, RowStore, SYSTEM_TABLE, WriterReplica};
+use crate::key_buckets::{FIRST_BUCKET, HashedKey, KeyBuckets, OpenCommit, get_stream, write_system_row};
+use crate::{LogWriter, RowReplacement, RowStore, SYSTEM_TABLE, WriterReplica};
 
 /// Separates the ids from idempotency keys. It is part of the log's format.
 const HASH_SEED: u64 = 1;
@@ -101,9 +101,17 @@ fn iterate_partitions(system_row: &[u8]) -> impl Iterator<Item = PartitionId> {
 /// Deletes a few expired mutation ids or idempotency keys in a commit that has added `key_count` of them.
 pub fn delete_expired_keys(commit: &mut impl OpenCommit, buckets: &mut KeyBuckets, key_count: usize, now: Instant) {
     for _ in 0..KeyBuckets::EXPIRED_KEYS_PER_COMMIT * key_count.max(1) {
-        let Some((stream, key)) = buckets.take_expired_key(commit.get_store(), now) else { break };
-        delete_mutation_rows(commit, &key, None);
-        commit.apply_change(stream, Change { position: commit.get_version().position, key: &key, row: None });
+        let Some((key, lookup)) = buckets.take_expired_key(commit.get_store(), now) else { break };
+        if commit.get_store().read_located_row(SYSTEM_TABLE, lookup, is_client_mutation) == Some(true) {
+            delete_mutation_rows(commit, &key, None);
+        }
+        commit.replace_row(RowReplacement {
+            table: SYSTEM_TABLE,
+            key: &key,
+            lookup,
+            new_row: None,
+            compressed_row: None,
+        });
     }
 }
 
@@ -140,8 +148,7 @@ impl KeyBuckets {
                 if is_client_mutation(&stored.row) {
                     let mut system_row = stored.row.into_owned();
                     add_mutation_row(commit, &mut system_row, partition);
-                    let position = commit.get_version().position;
-                    commit.apply_change(stream, Change { position, key: &key, row: Some(&system_row) });
+                    write_system_row(commit, bucket, &key, &system_row);
                 }
             }
         }
@@ -167,9 +174,8 @@ impl<AddChange: FnMut(StreamId, Change<'_>)> OpenCommit for ReplicaCommit<'_, Ad
         self.replica.get_store()
     }
 
-    fn apply_change(&mut self, stream: StreamId, change: Change<'_>) {
-        self.replica.apply_change(stream, change);
-        (self.add_change)(stream, change);
+    fn replace_row(&mut self, replacement: RowReplacement<'_>) {
+        self.replica.replace_row(replacement, self.version.position, &mut self.add_change);
     }
 
     fn add_log_change(&mut self, stream: StreamId, change: Change<'_>) {

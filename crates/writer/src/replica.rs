@@ -19,7 +19,10 @@ use livejoin_sql::Application;
 
 use crate::undo::ReplicaUndoLog;
 use crate::workers::PART_BYTES_MIN;
-use crate::{FanOutLimits, LogWriter, ReplicaWorkers, Router, RowAccess, RowFile, RowStore, UndoLog, WritePressure};
+use crate::{
+    FanOutLimits, LogWriter, ReplicaWorkers, Router, RowAccess, RowFile, RowReplacement, RowStore, UndoLog,
+    WritePressure,
+};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
 pub const SYSTEM_TABLE: TableId = TableId(0);
@@ -105,7 +108,7 @@ impl WriterReplica {
     }
 
     /// Keeps `bytes_max` of before-images, so that a short rewind reloads nothing. Call it before the first poll. The
-    /// owner must then make its own changes through `apply_change` or the undo log of `get_contents_mut`.
+    /// owner must then make its own changes through `replace_row` or the undo log of `get_contents_mut`.
     pub fn enable_undo(&mut self, bytes_max: usize) {
         self.undo_log = Some(ReplicaUndoLog::new(bytes_max));
         self.reader.iter_mut().for_each(LogReader::enable_undo);
@@ -115,12 +118,16 @@ impl WriterReplica {
         &self.store
     }
 
-    /// Applies `change` so that `restore_position` can undo it. Requires a detached replica and `enable_undo`.
-    /// `resolve_routes` must follow the last change of a commit.
-    pub fn apply_change(&mut self, stream: StreamId, change: Change<'_>) {
+    /// Calls [`RowReplacement::apply_changes`], so that `restore_position` can undo them. Requires a detached replica and
+    /// `enable_undo`. `resolve_routes` must follow the last change of a commit.
+    pub fn replace_row(
+        &mut self,
+        replacement: RowReplacement<'_>,
+        position: u64,
+        add_change: impl FnMut(StreamId, Change<'_>),
+    ) {
         let ReplicaContents { store, undo_log, router, .. } = self.get_contents_mut();
-        router.observe_change(store, stream.table, change.key, change.row);
-        undo_log.apply_change(store, stream, change, None);
+        replacement.apply_changes(store, undo_log, router, position, add_change);
     }
 
     pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use livejoin_data::{Change, ChangeReader, StreamId, append_change};
 
 use crate::store::Entry;
-use crate::{RowAccess, RowStore, prefetch_memory};
+use crate::{KeyLookup, RowAccess, RowStore, prefetch_memory};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -59,7 +59,20 @@ impl UndoLog {
         change: Change<'_>,
         compressed_row: Option<&[u8]>,
     ) {
-        store.apply_observed_change(stream, change, compressed_row, |before| {
+        let lookup = store.look_up_key_in(stream.table, change.key, Some(stream.partition));
+        self.apply_located_change(store, stream, change, lookup, compressed_row);
+    }
+
+    /// As `apply_change`. `lookup` is that of the change's key in `stream`.
+    pub(crate) fn apply_located_change(
+        &mut self,
+        store: &mut RowStore,
+        stream: StreamId,
+        change: Change<'_>,
+        lookup: KeyLookup,
+        compressed_row: Option<&[u8]>,
+    ) {
+        store.apply_observed_change(stream, change, lookup, compressed_row, |before| {
             let origin = Origin { stream, is_compressed: before.is_some_and(|entry| entry.is_compressed) };
             self.add_stored_image(origin, Change { row: before.map(|entry| entry.row), ..change });
         });

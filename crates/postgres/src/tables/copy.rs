@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use livejoin_data::{Bump, Change, Row, StreamId, TableId, WaitingStreams};
 use livejoin_writer::{
-    Footprint, LogWriter, PartitionedRow, RouteMove, RowAccess, RowStore, SpilledWrites, TableStage, UpcomingChange,
-    WriterReplica,
+    Footprint, LogWriter, PartitionedRow, RouteMove, RowAccess, RowReplacement, RowStore, SpilledWrites, TableStage,
+    UpcomingChange, WriterReplica,
 };
 use pg_walstream::ColumnInfo;
 
@@ -642,17 +642,13 @@ impl TableCopy {
         let position = writer.get_version().position;
         let mut change_count = 0;
         for (key, write) in self.committed_writes.by_ref().take(row_count_max) {
-            let old_partition = replica.get_store().find_row(self.id, &key).map(|(partition, _)| partition);
-            let new_partition = write.as_deref().map(|row| self.mapping.get_partition(row));
-            let delete = old_partition.filter(|_| old_partition != new_partition).map(|partition| (partition, None));
-            let put = new_partition.map(|partition| (partition, write.as_deref()));
-            for (partition, row) in delete.into_iter().chain(put) {
-                let stream = StreamId { table: self.id, partition };
-                let change = Change { position, key: &key, row };
-                replica.apply_change(stream, change);
+            let new_row =
+                write.as_deref().map(|row| PartitionedRow { partition: self.mapping.get_partition(row), row });
+            let replacement = RowReplacement::look_up_key(replica.get_store(), self.id, &key, new_row);
+            replica.replace_row(replacement, position, |stream, change| {
                 add_logged_change(&self.mapping, writer, stream, change);
                 change_count += 1;
-            }
+            });
         }
         change_count
     }

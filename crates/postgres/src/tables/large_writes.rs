@@ -30,6 +30,14 @@ impl<'a> CommittedRows<'a> {
             None => self.store.get_row(self.table, key).map(|stored| stored.row),
         }
     }
+
+    /// Returns whether `get_row` would return `row`, without copying a stored one.
+    pub fn is_row_equal(&self, key: &[u8], row: Option<&[u8]>) -> bool {
+        match self.unapplied.is_empty() {
+            true => self.store.read_row(self.table, key, |stored| Some(stored) == row).unwrap_or(row.is_none()),
+            false => self.get_row(key).as_deref() == row,
+        }
+    }
 }
 
 pub(super) struct LargeWrites {

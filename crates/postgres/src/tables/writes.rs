@@ -50,7 +50,7 @@ impl TableWrites {
     }
 
     pub fn write_row(&mut self, rows: CommittedRows<'_>, writer: TransactionId, key: Vec<u8>, write: Write) {
-        let is_stored = !self.is_contending && rows.get_row(&key).as_deref() == write.as_deref();
+        let is_stored = !self.is_contending && rows.is_row_equal(&key, write.as_deref());
         // An update of columns that no query reads ends here.
         if is_stored && !self.rows.contains_key(&key) {
             return;

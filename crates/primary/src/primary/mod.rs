@@ -215,11 +215,7 @@ impl<Caller> Primary<Caller> {
                         self.directory.log_mismatch(application);
                     }
                     self.active = Some(Active {
-                        executor: Executor::new(
-                            self.config.seed,
-                            self.node.replica.get_store(),
-                            environment.get_time(),
-                        ),
+                        executor: Executor::new(self.node.replica.get_store(), environment.get_time()),
                         are_routings_checked: false,
                         requested_cluster_version: 0,
                         awaited_partition_count: None,

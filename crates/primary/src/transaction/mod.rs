@@ -15,14 +15,14 @@ use livejoin_writer::{MutationId, RowAccess, RowCodec, RowStore, SYSTEM_TABLE, U
 
 use crate::ApiError;
 use crate::idempotency::{IdempotencyKey, IdempotentRequest};
-pub(crate) use write_set::{NetChange, WriteSet};
+pub(crate) use write_set::WriteSet;
 
 pub(crate) const OPERATION_COUNT_MAX: usize = 1_000_000;
 pub(crate) const ROW_BYTES_MAX: usize = 1 << 20;
 pub(crate) const TRANSACTION_BYTES_MAX: usize = 256 << 20;
 
-/// The executor's index of a smaller transaction's keys stays in the cache.
-const DISTINCT_KEY_CHECK_COUNT_MIN: usize = 16_384;
+/// The keys of up to this many operations are compared in pairs.
+const PAIRWISE_KEY_COUNT_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -142,14 +142,15 @@ impl Operations {
     }
 
     fn check_distinct_keys(&self) -> bool {
-        if self.list.len() < DISTINCT_KEY_CHECK_COUNT_MIN {
-            return false;
+        let mut keys = self.list.iter().map(|operation| (operation.table, &self.bytes[operation.key.clone()]));
+        if self.list.iter().any(|operation| matches!(operation.action, Action::Update { may_move_row: true, .. })) {
+            false
+        } else if self.list.len() <= PAIRWISE_KEY_COUNT_MAX {
+            keys.clone().enumerate().all(|(index, key)| keys.clone().take(index).all(|other| other != key))
+        } else {
+            let mut seen_keys = HashSet::with_capacity(self.list.len());
+            keys.all(|key| seen_keys.insert(key))
         }
-        let mut keys = HashSet::with_capacity(self.list.len());
-        self.list.iter().all(|Operation { table, key, action, .. }| {
-            !matches!(action, Action::Update { may_move_row: true, .. })
-                && keys.insert((table, &self.bytes[key.clone()]))
-        })
     }
 
     /// Returns the `RowStore::PREFETCH_ROW_COUNT` operations from `first_index` on, or fewer.

@@ -8,9 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use livejoin_data::{EncodedValue, PartitionId, Row, Schema, StreamId, Table, TableId, append_json_row};
-use livejoin_writer::{RowAccess, RowStore, prefetch_memory};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use livejoin_data::{EncodedValue, PartitionId, Row, Schema, Table, TableId, append_json_row};
+use livejoin_writer::{KeyLookup, PartitionedRow, RowAccess, RowReplacement, RowStore, prefetch_memory};
 
 use super::{Action, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
 use crate::ApiError;
@@ -21,6 +20,9 @@ const TOUCHED_BYTES_MAX: usize = 1 << 30;
 
 /// Buffers that a larger transaction has grown are freed, since clearing the index costs time by capacity.
 const RETAINED_ENTRY_COUNT_MAX: usize = 1024;
+
+/// From this many operations on, a transaction with distinct keys computes each updated row twice.
+const RECOMPUTED_OPERATION_COUNT_MIN: usize = 16_384;
 
 /// A range of `Operations::bytes` or of `WriteSet::bytes`. The limits of a transaction keep both below 4 GiB.
 #[derive(Clone, Copy)]
@@ -50,6 +52,8 @@ struct NewRow {
     partition: PartitionId,
     row: Span,
     compressed_row: Option<Span>,
+    /// Whether it equals the stored row, in the same partition.
+    is_stored: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,34 +71,34 @@ enum State {
 struct Entry {
     table: TableId,
     key: Span,
-    hash: u64,
-    stored_partition: Option<PartitionId>,
-    /// Present once it has been read, which precedes every `State::Written` of a stored key.
-    stored_row: Option<Span>,
+    lookup: KeyLookup,
     state: State,
 }
 
-/// The net effect of a transaction on one key of one stream.
-#[derive(Clone, Copy)]
-pub(crate) struct NetChange<'a> {
-    pub stream: StreamId,
-    pub key: &'a [u8],
-    pub row: Option<&'a [u8]>,
-    /// `row`, if it has been compressed with the store's codec.
-    pub compressed_row: Option<&'a [u8]>,
+impl Entry {
+    fn get_hash(&self) -> u64 {
+        compute_hash(self.table, self.lookup)
+    }
+}
+
+fn compute_hash(table: TableId, lookup: KeyLookup) -> u64 {
+    lookup.get_hash() ^ u64::from(table.0)
+}
+
+fn are_updates_recomputed(operations: &Operations) -> bool {
+    operations.has_distinct_keys && operations.get_count() >= RECOMPUTED_OPERATION_COUNT_MIN
 }
 
 /// The state before and after one transaction of every key that it touches, in order of first use.
 #[derive(Default)]
 pub(crate) struct WriteSet {
-    seed: u64,
     bytes: Vec<u8>,
     entries: Vec<Entry>,
     index: HashTable<u32>,
     /// The size of the stored rows that `entries` refer to.
     stored_bytes: usize,
     is_codec_current: bool,
-    new_row: Vec<u8>,
+    old_row: Vec<u8>,
     new_key: Vec<u8>,
 }
 
@@ -107,10 +111,6 @@ struct Inputs<'a> {
 }
 
 impl WriteSet {
-    pub fn new(seed: u64) -> Self {
-        Self { seed, ..Self::default() }
-    }
-
     /// Executes the operations with the indexes `slice`, which were prepared for `schema`. A slice that starts at 0
     /// replaces the contents, and any other continues the previous one.
     pub fn execute_operations(
@@ -133,7 +133,7 @@ impl WriteSet {
             }
             self.execute_operation(Inputs { schema, store, operations }, operation)
                 .map_err(|error| error.add_operation_index(index))?;
-            if operations.has_distinct_keys && matches!(operation.action, Action::Update { .. }) {
+            if are_updates_recomputed(operations) && matches!(operation.action, Action::Update { .. }) {
                 self.discard_updated_row(index);
             }
             let touched_bytes = self.stored_bytes + self.bytes.len() + operations.bytes.len();
@@ -156,7 +156,6 @@ impl WriteSet {
         let entry = &mut self.entries[index];
         let State::Written(NewRow { row, .. }) = entry.state else { unreachable!("an update writes its row") };
         entry.state = State::Validated { row_bytes: row.get_length() as u32 };
-        entry.stored_row = None;
         self.bytes.clear();
     }
 
@@ -168,7 +167,7 @@ impl WriteSet {
         operations: &Operations,
         keys: Range<usize>,
     ) {
-        if !operations.has_distinct_keys {
+        if !are_updates_recomputed(operations) {
             return;
         }
         self.bytes.clear();
@@ -189,7 +188,7 @@ impl WriteSet {
         let mut accesses = Vec::with_capacity(keys.len());
         for entry in &self.entries[keys] {
             let mut insert_partition = None;
-            if let State::Written(NewRow { partition, row, compressed_row }) = entry.state {
+            if let State::Written(NewRow { partition, row, compressed_row, .. }) = entry.state {
                 [row].into_iter().chain(compressed_row).for_each(|span| prefetch_memory(get_bytes(span)));
                 insert_partition = Some(partition);
             }
@@ -200,7 +199,7 @@ impl WriteSet {
 
     fn reset_buffers(&mut self, operations: &Operations) {
         if self.entries.len() > RETAINED_ENTRY_COUNT_MAX && operations.list.len() <= RETAINED_ENTRY_COUNT_MAX {
-            *self = Self::new(self.seed);
+            *self = Self::default();
         }
         self.stored_bytes = 0;
         self.bytes.clear();
@@ -208,7 +207,7 @@ impl WriteSet {
         self.index.clear();
         self.entries.reserve(operations.list.len());
         if !operations.has_distinct_keys {
-            self.index.reserve(operations.list.len(), |&index| self.entries[index as usize].hash);
+            self.index.reserve(operations.list.len(), |&index| self.entries[index as usize].get_hash());
         }
     }
 
@@ -216,34 +215,26 @@ impl WriteSet {
         self.entries.len()
     }
 
-    /// Calls `visit` with the changes of the keys with the indexes `keys`. A row that moves between partitions is a
-    /// delete and then a put.
+    /// Calls `visit` for each of the keys with the indexes `keys` whose row changes.
     #[inline]
     pub fn visit_changes<'a>(
         &'a self,
         operations: &'a Operations,
         keys: Range<usize>,
-        mut visit: impl FnMut(NetChange<'a>),
+        mut visit: impl FnMut(RowReplacement<'a>),
     ) {
         let get_bytes = |span: Span| span.get_bytes(&self.bytes, operations);
-        for entry in &self.entries[keys] {
-            let (key, get_stream) = (get_bytes(entry.key), |partition| StreamId { table: entry.table, partition });
-            let new_row = match entry.state {
-                State::Stored => continue,
+        for &Entry { table, key, lookup, state } in &self.entries[keys] {
+            let (new_row, compressed_row) = match state {
+                State::Stored | State::Written(NewRow { is_stored: true, .. }) => continue,
                 State::Validated { .. } => unreachable!("the updated rows were restored"),
-                State::Absent => None,
-                State::Written(new_row) => Some(new_row),
+                State::Absent => (None, None),
+                State::Written(NewRow { partition, row, compressed_row, .. }) => (
+                    Some(PartitionedRow { partition, row: get_bytes(row) }),
+                    compressed_row.filter(|_| self.is_codec_current).map(get_bytes),
+                ),
             };
-            let is_in_stored_partition = new_row.map(|it| it.partition) == entry.stored_partition;
-            if let Some(partition) = entry.stored_partition.filter(|_| !is_in_stored_partition) {
-                visit(NetChange { stream: get_stream(partition), key, row: None, compressed_row: None });
-            }
-            if let Some(NewRow { partition, row, compressed_row }) = new_row
-                && !(is_in_stored_partition && entry.stored_row.map(get_bytes) == Some(get_bytes(row)))
-            {
-                let compressed_row = compressed_row.filter(|_| self.is_codec_current).map(get_bytes);
-                visit(NetChange { stream: get_stream(partition), key, row: Some(get_bytes(row)), compressed_row });
-            }
+            visit(RowReplacement { table, key: get_bytes(key), lookup, new_row, compressed_row });
         }
     }
 
@@ -254,7 +245,8 @@ impl WriteSet {
             (Action::Insert { partition, row, compressed_row }, _) => {
                 let (row, compressed_row) =
                     (Span::from_operands(row), compressed_row.as_ref().map(Span::from_operands));
-                self.insert_row(inputs, table, index, NewRow { partition: *partition, row, compressed_row })
+                let is_stored = self.is_stored_row(inputs, index, *partition, row);
+                self.insert_row(inputs, table, index, NewRow { partition: *partition, row, compressed_row, is_stored })
             }
             (_, State::Absent) => {
                 Err(ApiError::MissingKey { table: table.name.clone(), key: self.format_key(inputs, index) })
@@ -278,62 +270,69 @@ impl WriteSet {
         assignments: &[u8],
         may_move_row: bool,
     ) -> Result<(), ApiError> {
-        let (mut partition, old_row) = match std::mem::replace(&mut self.entries[index].state, State::Absent) {
-            State::Written(NewRow { partition, row, .. }) => (partition, row),
-            _ => self.read_stored_row(inputs, index).expect("the entry has a stored row"),
+        let (start, entry) = (self.bytes.len(), &mut self.entries[index]);
+        let (mut partition, is_stored) = match std::mem::replace(&mut entry.state, State::Absent) {
+            State::Written(NewRow { partition, row, .. }) => {
+                self.old_row.clear();
+                self.old_row.extend_from_slice(row.get_bytes(&self.bytes, inputs.operations));
+                append_updated_row(&mut self.bytes, table, &self.old_row, assignments);
+                (partition, None)
+            }
+            _ => {
+                let is_stored = inputs.store.read_located_row(table.id, entry.lookup, |stored_row| {
+                    append_updated_row(&mut self.bytes, table, stored_row, assignments);
+                    self.bytes[start..] == *stored_row
+                });
+                (entry.lookup.get_partition().expect("the entry has a stored row"), is_stored)
+            }
         };
-        self.new_row.clear();
-        append_updated_row(&mut self.new_row, table, old_row.get_bytes(&self.bytes, inputs.operations), assignments);
-        check_limit("the size of a row in bytes", self.new_row.len(), ROW_BYTES_MAX)?;
-        let row = copy_bytes(&mut self.bytes, &self.new_row);
+        check_limit("the size of a row in bytes", self.bytes.len() - start, ROW_BYTES_MAX)?;
+        let row = Span { is_operand: false, start: start as u32, end: self.bytes.len() as u32 };
         if may_move_row {
-            partition = inputs.schema.get_stream(table, Row::new(&self.new_row)).partition;
+            partition = inputs.schema.get_stream(table, Row::new(&self.bytes[start..])).partition;
             self.new_key.clear();
-            table.append_primary_key(&mut self.new_key, Row::new(&self.new_row));
+            table.append_primary_key(&mut self.new_key, Row::new(&self.bytes[start..]));
             let key = copy_bytes(&mut self.bytes, &self.new_key);
             index = self.load_entry(inputs, table.id, key);
         }
-        self.insert_row(inputs, table, index, NewRow { partition, row, compressed_row: None })
+        let is_stored =
+            is_stored.filter(|_| !may_move_row).unwrap_or_else(|| self.is_stored_row(inputs, index, partition, row));
+        self.insert_row(inputs, table, index, NewRow { partition, row, compressed_row: None, is_stored })
     }
 
     fn insert_row(&mut self, inputs: Inputs<'_>, table: &Table, index: usize, row: NewRow) -> Result<(), ApiError> {
         if !matches!(self.entries[index].state, State::Absent) {
             return Err(ApiError::DuplicateKey { table: table.name.clone(), key: self.format_key(inputs, index) });
         }
-        self.read_stored_row(inputs, index);
         self.entries[index].state = State::Written(row);
         Ok(())
     }
 
+    /// Returns whether the store has `row` in `partition`, for the key of the entry at `index`.
     #[inline]
-    fn read_stored_row(&mut self, inputs: Inputs<'_>, index: usize) -> Option<(PartitionId, Span)> {
-        let entry = &mut self.entries[index];
-        let partition = entry.stored_partition?;
-        if entry.stored_row.is_none() {
-            let stored = inputs.store.get_row(entry.table, entry.key.get_bytes(&self.bytes, inputs.operations))?;
-            entry.stored_row = Some(copy_bytes(&mut self.bytes, &stored.row));
-        }
-        Some((partition, entry.stored_row?))
+    fn is_stored_row(&self, inputs: Inputs<'_>, index: usize, partition: PartitionId, row: Span) -> bool {
+        let Entry { table, lookup, .. } = self.entries[index];
+        let is_equal = |stored_row: &[u8]| stored_row == row.get_bytes(&self.bytes, inputs.operations);
+        lookup.get_partition() == Some(partition)
+            && inputs.store.read_located_row(table, lookup, is_equal) == Some(true)
     }
 
-    /// Returns the index of the entry for `key`, which is looked up in the store on first use.
+    /// Returns the index of the entry for `key`, which is added on first use.
     fn load_entry(&mut self, inputs: Inputs<'_>, table: TableId, key: Span) -> usize {
         let get_bytes = |span: Span| span.get_bytes(&self.bytes, inputs.operations);
-        let hash = xxh3_64_with_seed(get_bytes(key), self.seed ^ u64::from(table.0));
-        let is_match =
-            |entry: &Entry| entry.hash == hash && entry.table == table && get_bytes(entry.key) == get_bytes(key);
-        if let Some(&index) = self.index.find(hash, |&index| is_match(&self.entries[index as usize])) {
-            return index as usize;
-        }
-        let stored = inputs.store.find_row(table, get_bytes(key));
-        self.stored_bytes += stored.map_or(0, |(_, byte_count)| byte_count);
-        let (stored_partition, index) = (stored.map(|(partition, _)| partition), self.entries.len());
-        let state = if stored.is_some() { State::Stored } else { State::Absent };
-        self.entries.push(Entry { table, key, hash, stored_partition, stored_row: None, state });
+        let (lookup, new_index) = (inputs.store.look_up_key(table, get_bytes(key)), self.entries.len());
         if !inputs.operations.has_distinct_keys {
-            self.index.insert_unique(hash, index as u32, |&index| self.entries[index as usize].hash);
+            let hash = compute_hash(table, lookup);
+            let is_match = |entry: &Entry| entry.table == table && get_bytes(entry.key) == get_bytes(key);
+            if let Some(&index) = self.index.find(hash, |&index| is_match(&self.entries[index as usize])) {
+                return index as usize;
+            }
+            self.index.insert_unique(hash, new_index as u32, |&index| self.entries[index as usize].get_hash());
         }
-        index
+        self.stored_bytes += lookup.get_stored_bytes();
+        let state = if lookup.get_partition().is_some() { State::Stored } else { State::Absent };
+        self.entries.push(Entry { table, key, lookup, state });
+        new_index
     }
 
     fn format_key(&self, inputs: Inputs<'_>, index: usize) -> String {
@@ -351,15 +350,25 @@ fn copy_bytes(own_bytes: &mut Vec<u8>, source: &[u8]) -> Span {
 /// A row that predates a column holds NULL there, and the value of a dropped column is replaced by NULL.
 fn append_updated_row(output: &mut Vec<u8>, table: &Table, old_row: &[u8], assignments: &[u8]) {
     let mut old_values = Row::new(old_row).iter_encoded();
+    // The preceding old values that are kept, which are copied at once.
+    let mut kept_range = 0..0;
     let mut assignments = Row::new(assignments).iter_encoded();
     let read_index = |value: EncodedValue<'_>| value.decode().as_integer();
     let mut assigned_index = assignments.next().and_then(read_index);
     for (index, column) in table.columns.iter().enumerate() {
-        let mut value = old_values.next().filter(|_| !column.is_dropped);
+        let old_value = old_values.next();
+        let end = kept_range.end + old_value.map_or(0, |value| value.as_bytes().len());
+        let mut new_value = (old_value.is_none() || column.is_dropped).then_some(EncodedValue::NULL);
         if assigned_index == Some(index as i64) {
-            value = assignments.next();
+            new_value = assignments.next();
             assigned_index = assignments.next().and_then(read_index);
         }
-        output.extend_from_slice(value.unwrap_or(EncodedValue::NULL).as_bytes());
+        if let Some(new_value) = new_value {
+            output.extend_from_slice(&old_row[kept_range]);
+            output.extend_from_slice(new_value.as_bytes());
+            kept_range = end..end;
+        }
+        kept_range.end = end;
     }
+    output.extend_from_slice(&old_row[kept_range]);
 }

@@ -1,6 +1,5 @@
 //! The rows before and after the newest commit, of the keys that it changed in routed tables.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use hashbrown::HashTable;
@@ -100,18 +99,19 @@ impl CommitImages {
         Some(RowImages { table: entry.table, key, old_row: get_row(&entry.old_row), new_row: get_row(&entry.new_row) })
     }
 
-    /// Returns the row of `key` in `state`. `store` must have all changes of the commit.
-    pub fn get_row<'a>(
-        &'a self,
-        store: &'a RowStore,
+    /// Passes the row of `key` in `state` to `convert`. `store` must have all changes of the commit.
+    pub fn read_row<T>(
+        &self,
+        store: &RowStore,
         table: TableId,
         key: &[u8],
         state: State,
-    ) -> Option<Cow<'a, [u8]>> {
+        convert: impl FnOnce(&[u8]) -> T,
+    ) -> Option<T> {
         match self.find_entry(self.hash_key(table, key), table, key).and_then(|index| self.get_images(index)) {
-            Some(images) if state == State::BeforeCommit => images.old_row.map(Cow::Borrowed),
-            Some(images) => images.new_row.map(Cow::Borrowed),
-            None => store.get_row(table, key).map(|stored| stored.row),
+            Some(images) if state == State::BeforeCommit => images.old_row.map(convert),
+            Some(images) => images.new_row.map(convert),
+            None => store.read_row(table, key, convert),
         }
     }
 }

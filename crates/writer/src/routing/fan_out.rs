@@ -10,7 +10,7 @@ use livejoin_data::{Change, PartitionId, StreamId};
 
 use super::budget::{Budgets, FanOutLimits};
 use super::commit_images::RowImages;
-use super::graph::{NodeId, RouteGraph};
+use super::graph::{HopKey, NodeId, RouteGraph, read_hop_key};
 use super::output::{Move, Step};
 use super::references::{Deltas, Partitions, References};
 use crate::store::{RowId, write_parent_key};
@@ -64,7 +64,7 @@ struct NodeQueue {
 /// The unchanged rows of one key that are still to be moved.
 struct KeyCursor {
     node: NodeId,
-    key: Vec<u8>,
+    key: HopKey,
     next_row: RowId,
     partitions: FanOutMove,
 }
@@ -74,6 +74,7 @@ pub(super) struct FanOutResolver {
     pub references: References,
     queues: BTreeMap<NodeId, NodeQueue>,
     cursor: Option<KeyCursor>,
+    key_buffer: Vec<u8>,
 }
 
 impl FanOutResolver {
@@ -94,9 +95,9 @@ impl FanOutResolver {
         partitions: &FanOutMove,
     ) {
         for &child in &graph.nodes[node].fan_out_children {
-            let read_key = |row: Option<&[u8]>| match &graph.nodes[child].route.hops[0].fan_out {
-                Some(fan_out) => read_hop_key(&fan_out.referrer_columns, row),
-                None => row.map(|_| images.key.to_vec()),
+            let mut read_key = |row: Option<&[u8]>| match &graph.nodes[child].route.hops[0].fan_out {
+                Some(fan_out) => read_hop_key(&fan_out.referrer_columns, row?, &mut self.key_buffer),
+                None => row.map(|_| HopKey::from_slice(images.key)),
             };
             let old_key = read_key(images.old_row);
             let new_key = read_key(images.new_row);
@@ -162,8 +163,8 @@ impl FanOutResolver {
     ) -> usize {
         let images = step.rows.images.get_images(image_index).expect("the commit has the queued row");
         let route_node = &step.graph.nodes[node];
-        let old_key = read_hop_key(route_node.route.get_own_columns(), images.old_row);
-        let new_key = read_hop_key(route_node.route.get_own_columns(), images.new_row);
+        let [old_key, new_key] = [images.old_row, images.new_row]
+            .map(|row| read_hop_key(route_node.route.get_own_columns(), row?, &mut self.key_buffer));
         let is_unaffected =
             images.old_row.zip(images.new_row).is_some_and(|(old, new)| route_node.columns.are_rows_equal(old, new))
                 && !old_key.as_ref().is_some_and(|key| self.queues[&node].deltas.contains_key(key))
@@ -172,7 +173,7 @@ impl FanOutResolver {
             return 0;
         }
         let mut resolve =
-            |key: &Option<Vec<u8>>| key.as_ref().map(|key| self.resolve_key(step, node, key)).unwrap_or_default();
+            |key: &Option<HopKey>| key.as_ref().map(|key| self.resolve_key(step, node, key)).unwrap_or_default();
         let mut partitions = resolve(&old_key);
         if new_key != old_key {
             partitions.new_partitions = resolve(&new_key).new_partitions;
@@ -185,7 +186,7 @@ impl FanOutResolver {
         &mut self,
         step: &mut Step<'_, impl FnMut(StreamId, Change<'_>)>,
         node: NodeId,
-        key: Vec<u8>,
+        key: HopKey,
         partitions: FanOutMove,
     ) -> usize {
         let (route, store) = (&step.graph.nodes[node].route, step.rows.store);
@@ -206,7 +207,7 @@ impl FanOutResolver {
         let columns = route.get_own_columns();
         let source = store.get_row_by_id(route.table, cursor.next_row);
         let mut copy_count = 0;
-        if write_parent_key(step.rows.key, columns, &source.row) && *step.rows.key == cursor.key {
+        if write_parent_key(step.rows.key, columns, &source.row) && *step.rows.key == *cursor.key {
             copy_count = self.move_unchanged_row(step, cursor.node, &source.key, &source.row, &cursor.partitions);
         }
         let next_row = store.find_next_child(route.table, columns, &cursor.key, cursor.next_row);
@@ -245,10 +246,4 @@ impl FanOutResolver {
         self.references.budgets.debit_work(node, copy_count);
         copy_count
     }
-}
-
-/// Returns the key encoding of `columns`, unless `row` is missing or one of them is NULL.
-fn read_hop_key(columns: &[usize], row: Option<&[u8]>) -> Option<Vec<u8>> {
-    let mut key = Vec::new();
-    write_parent_key(&mut key, columns, row?).then_some(key)
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{EncodedValue, PartitionId, Route, Routing, Row, StreamId, TableId, get_partition};
+use smallvec::SmallVec;
 
 use super::commit_images::{CommitImages, State};
 use crate::RowStore;
@@ -10,6 +11,16 @@ use crate::store::write_parent_key;
 
 /// An index into `RouteGraph::nodes`.
 pub(super) type NodeId = usize;
+
+/// The key that a hop looks up. An integer or a UUID needs no allocation.
+pub(super) type HopKey = SmallVec<[u8; 24]>;
+
+/// All that a route needs of its own row, so that a lookup need not copy that row.
+pub(super) enum RouteStart {
+    /// The route has no hop, or a column of its first hop is NULL.
+    Partition(Option<PartitionId>),
+    Hop(HopKey),
+}
 
 pub(super) struct RouteNode {
     pub route: Route,
@@ -178,16 +189,41 @@ impl RouteGraph {
         rows: &mut RowSource<'_>,
         state: State,
     ) -> Option<PartitionId> {
-        let RouteNode { route, parent, .. } = &self.nodes[node];
-        let Some((hop, parent)) = route.hops.first().zip(*parent) else {
-            return self.get_own_partition(node, row);
-        };
-        if !write_parent_key(rows.key, &hop.columns, row) {
-            return None;
-        }
-        let parent_row = rows.images.get_row(rows.store, hop.table, rows.key, state)?;
-        self.resolve_partition(parent, &parent_row, rows, state)
+        self.follow_parents(node, self.read_route_start(node, row, rows.key), rows, state)
     }
+
+    /// `buffer` is overwritten.
+    pub fn read_route_start(&self, node: NodeId, row: &[u8], buffer: &mut Vec<u8>) -> RouteStart {
+        match self.nodes[node].route.hops.first() {
+            Some(hop) => read_hop_key(&hop.columns, row, buffer).map_or(RouteStart::Partition(None), RouteStart::Hop),
+            None => RouteStart::Partition(self.get_own_partition(node, row)),
+        }
+    }
+
+    /// As `resolve_partition`, for the row that has `start`.
+    pub fn follow_parents(
+        &self,
+        mut node: NodeId,
+        mut start: RouteStart,
+        rows: &mut RowSource<'_>,
+        state: State,
+    ) -> Option<PartitionId> {
+        loop {
+            let key = match start {
+                RouteStart::Partition(partition) => return partition,
+                RouteStart::Hop(key) => key,
+            };
+            let table = self.nodes[node].route.hops[0].table;
+            node = self.nodes[node].parent.expect("a route with a hop has a parent");
+            let read_start = |parent_row: &[u8]| self.read_route_start(node, parent_row, rows.key);
+            start = rows.images.read_row(rows.store, table, &key, state, read_start)?;
+        }
+    }
+}
+
+/// Returns the key encoding of `columns` of `row`, unless one of them is NULL. `buffer` is overwritten.
+pub(super) fn read_hop_key(columns: &[usize], row: &[u8], buffer: &mut Vec<u8>) -> Option<HopKey> {
+    write_parent_key(buffer, columns, row).then(|| HopKey::from_slice(buffer))
 }
 
 /// The database before and after the newest commit.

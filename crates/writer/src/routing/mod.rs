@@ -46,7 +46,7 @@ use self::output::{RoutedOutput, Step};
 use self::prefetch::Prefetcher;
 pub use self::prefetch::UpcomingChange;
 use self::selection::FanOutSelection;
-use crate::RowStore;
+use crate::{KeyLookup, RowStore};
 
 /// An upper estimate of the encoded position and lengths of a change.
 const CHANGE_OVERHEAD_BYTES: usize = 16;
@@ -274,11 +274,29 @@ impl Router {
     /// Records that the newest commit is about to set `key` of `table` to `new_row`, or to delete it.
     #[inline]
     pub fn observe_change(&mut self, store: &RowStore, table: TableId, key: &[u8], new_row: Option<&[u8]>) {
+        if self.graph.tables.contains_key(&table) {
+            self.observe_located_change(store, table, store.look_up_key(table, key), key, new_row);
+        }
+    }
+
+    /// As `observe_change`. `lookup` is that of `key`.
+    #[inline]
+    pub(crate) fn observe_located_change(
+        &mut self,
+        store: &RowStore,
+        table: TableId,
+        lookup: KeyLookup,
+        key: &[u8],
+        new_row: Option<&[u8]>,
+    ) {
         let Some(routed_table) = self.graph.tables.get(&table) else { return };
-        let stored = store.get_row(table, key);
-        let old_row = stored.as_ref().map(|stored| &*stored.row);
-        if !old_row.zip(new_row).is_some_and(|(old, new)| routed_table.columns.are_rows_equal(old, new)) {
-            self.images.add_change(RowImages { table, key, old_row, new_row });
+        let mut add_images = |old_row: Option<&[u8]>| {
+            if !old_row.zip(new_row).is_some_and(|(old, new)| routed_table.columns.are_rows_equal(old, new)) {
+                self.images.add_change(RowImages { table, key, old_row, new_row });
+            }
+        };
+        if store.read_located_row(table, lookup, |old_row| add_images(Some(old_row))).is_none() {
+            add_images(None);
         }
     }
 

@@ -2,7 +2,6 @@
 //!
 //! It covers the first hop of each route. Further ancestors have fewer rows, which tend to be in the cache.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -69,9 +68,12 @@ impl Prefetcher {
             for (columns, targets) in self.tables.get(&change.table).into_iter().flatten() {
                 let start = keys.len();
                 if let Some(columns) = columns {
-                    let read_row = || store.get_row(change.table, change.key).map(|stored| stored.row);
-                    let row = change.inserted_row.map(Cow::Borrowed).or_else(read_row);
-                    if !row.is_some_and(|row| write_parent_key(&mut key, columns, &row)) {
+                    let mut write_key = |row: &[u8]| write_parent_key(&mut key, columns, row);
+                    let has_key = match change.inserted_row {
+                        Some(row) => write_key(row),
+                        None => store.read_row(change.table, change.key, write_key) == Some(true),
+                    };
+                    if !has_key {
                         continue;
                     }
                     keys.extend_from_slice(&key);

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::budget::Budgets;
 use super::commit_images::State;
-use super::graph::{NodeId, RouteGraph, RowSource};
+use super::graph::{HopKey, NodeId, RouteGraph, RouteStart, RowSource};
 use crate::store::write_parent_key;
 
 /// A key is cached from this many references on, and evicted below half of that.
@@ -23,7 +23,7 @@ const CACHED_PARTITIONS_PER_WORK_UNIT: usize = 32;
 pub(super) type Partitions = SmallVec<[PartitionId; 4]>;
 
 /// The changes of reference counts in one commit, by key.
-pub(super) type Deltas = BTreeMap<Vec<u8>, ReferenceCounts>;
+pub(super) type Deltas = BTreeMap<HopKey, ReferenceCounts>;
 
 #[derive(Clone, Copy)]
 struct PartitionCount {
@@ -73,7 +73,7 @@ impl ReferenceCounts {
 #[derive(Default)]
 pub(super) struct References {
     /// By node, and then by key.
-    caches: Vec<BTreeMap<Vec<u8>, ReferenceCounts>>,
+    caches: Vec<BTreeMap<HopKey, ReferenceCounts>>,
     pub budgets: Budgets,
 }
 
@@ -102,14 +102,23 @@ impl References {
         row: &[u8],
         rows: &mut RowSource<'_>,
     ) -> Partitions {
-        if !graph.nodes[node].has_fan_out {
-            return graph.resolve_partition(node, row, rows, State::AfterCommit).into_iter().collect();
+        self.follow_route(graph, node, graph.read_route_start(node, row, rows.key), rows)
+    }
+
+    /// As `list_partitions`, for the row that has `start`.
+    fn follow_route(
+        &mut self,
+        graph: &RouteGraph,
+        node: NodeId,
+        start: RouteStart,
+        rows: &mut RowSource<'_>,
+    ) -> Partitions {
+        match start {
+            RouteStart::Hop(key) if graph.nodes[node].has_fan_out => {
+                self.count_references(graph, node, &key, rows).list_partitions()
+            }
+            start => graph.follow_parents(node, start, rows, State::AfterCommit).into_iter().collect(),
         }
-        let mut key = Vec::new();
-        if !write_parent_key(&mut key, graph.nodes[node].route.get_own_columns(), row) {
-            return Partitions::new();
-        }
-        self.count_references(graph, node, &key, rows).list_partitions()
     }
 
     /// Counts the rows to which the first hop of `node` leads from `key`, in each of their partitions.
@@ -131,17 +140,21 @@ impl References {
         let joined_node = graph.nodes[node].parent.expect("a route with a fan-out has a hop");
         let mut counts = ReferenceCounts::default();
         let Some(fan_out) = &hop.fan_out else {
-            if let Some(parent) = store.get_row(hop.table, key) {
-                counts.add_references(&self.list_partitions(graph, joined_node, &parent.row, rows), 1);
+            let read_start = |parent: &[u8]| graph.read_route_start(joined_node, parent, rows.key);
+            if let Some(start) = store.read_row(hop.table, key, read_start) {
+                counts.add_references(&self.follow_route(graph, joined_node, start, rows), 1);
             }
             return counts;
         };
         let columns = &fan_out.referrer_columns;
         let mut next_id = store.find_first_child(hop.table, columns, key);
         while let Some(id) = next_id.filter(|_| !self.budgets.has_overflowed(node)) {
-            let referrer = store.get_row_by_id(hop.table, id);
-            if write_parent_key(rows.key, columns, &referrer.row) && *rows.key == key {
-                let partitions = self.list_partitions(graph, joined_node, &referrer.row, rows);
+            let read_start = |referrer: &[u8]| {
+                let is_referrer = write_parent_key(rows.key, columns, referrer) && *rows.key == key;
+                is_referrer.then(|| graph.read_route_start(joined_node, referrer, rows.key))
+            };
+            if let Some(start) = store.read_row_by_id(hop.table, id, read_start) {
+                let partitions = self.follow_route(graph, joined_node, start, rows);
                 self.budgets.debit_work(node, partitions.len().max(1));
                 counts.add_references(&partitions, 1);
             }
@@ -149,7 +162,7 @@ impl References {
         }
         counts.consolidate_counts();
         if counts.sum_counts() >= CACHED_REFERENCE_COUNT_MIN {
-            self.caches[node].insert(key.to_vec(), counts.clone());
+            self.caches[node].insert(HopKey::from_slice(key), counts.clone());
         }
         counts
     }

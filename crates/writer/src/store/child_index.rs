@@ -38,7 +38,7 @@ impl ChildIndex {
     }
 
     /// Returns `None` if `row` has no parent.
-    fn hash_row(&mut self, row: &[u8]) -> Option<u32> {
+    pub fn hash_row(&mut self, row: &[u8]) -> Option<u32> {
         write_parent_key(&mut self.key, &self.columns, row).then(|| self.hash_key(&self.key))
     }
 
@@ -74,12 +74,13 @@ impl ChildIndex {
         }
     }
 
-    /// Moves `id` to the parent of `row`, which is `None` for a delete. Only an index on disk needs `old_row`.
-    pub fn update_row(&mut self, id: RowId, old_row: Option<&[u8]>, row: Option<&[u8]>) {
+    /// Moves `id` to the parent of `row`, which is `None` for a delete. Only an index on disk needs `old_hash`, the
+    /// result of `hash_row` for the replaced row.
+    pub fn update_row(&mut self, id: RowId, old_hash: Option<u32>, row: Option<&[u8]>) {
         if self.first_unindexed_row.is_some_and(|first| id >= first) {
             return;
         }
-        let hashes = [old_row, row].map(|row| self.hash_row(row?));
+        let hashes = [old_hash, row.and_then(|row| self.hash_row(row))];
         match &mut self.children {
             Children::Memory(lists) => lists.move_row(id, hashes[1].unwrap_or(0)),
             Children::Disk(_) if hashes[0] == hashes[1] => {}

@@ -163,6 +163,12 @@ impl RowStore {
         ids
     }
 
+    /// Passes the row `id`, which must exist, to `convert`, which must not access the store.
+    #[inline]
+    pub(crate) fn read_row_by_id<T>(&self, table: TableId, id: RowId, convert: impl FnOnce(&[u8]) -> T) -> T {
+        self.tables[&table].read_entry(id.get_location(), |entry| self.codec.read_row(table, entry, convert))
+    }
+
     /// Requires that the row exists.
     pub(crate) fn get_row_by_id(&self, table: TableId, id: RowId) -> KeyedRow<'_> {
         let (table, location) = (&self.tables[&table], id.get_location());

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 
 use fsst::Compressor;
@@ -15,6 +16,9 @@ const ROW_BYTES_MIN: usize = 48;
 
 /// A table's first rows, up to this many bytes, are stored uncompressed and train its symbol table.
 const SAMPLE_BYTES: usize = 256 << 10;
+
+/// Suffices for any row that is compressed to about 500 bytes.
+const STACK_BUFFER_BYTES: usize = 4000;
 
 /// The symbol tables of a store. A table's symbols never change once it has them. Other threads may hold a copy, and
 /// compress rows ahead of [`RowStore::apply_compressed_change`](super::RowStore::apply_compressed_change).
@@ -43,6 +47,34 @@ impl RowCodec {
         };
         let rows: Vec<_> = rows.map(|row| if row.len() >= ROW_BYTES_MIN { row } else { &row[..0] }).collect();
         compressor.compress_bulk_into::<{ Compressor::DEFAULT_BULK_LANES }>(&rows, bytes, offsets);
+    }
+
+    /// Passes the uncompressed row of `entry` to `convert`. A heap block for a short row would cost a cache miss.
+    #[inline]
+    pub(super) fn read_row<T>(&self, table: TableId, entry: Entry<'_>, convert: impl FnOnce(&[u8]) -> T) -> T {
+        let mut buffer = [MaybeUninit::uninit(); STACK_BUFFER_BYTES];
+        let row = match entry.is_compressed {
+            true => self.decompress_into(table, entry.row, &mut buffer),
+            false => entry.row.into(),
+        };
+        convert(&row)
+    }
+
+    /// Allocates if `buffer` may be too short.
+    fn decompress_into<'a>(
+        &self,
+        table: TableId,
+        compressed: &[u8],
+        buffer: &'a mut [MaybeUninit<u8>],
+    ) -> Cow<'a, [u8]> {
+        let decompressor = self.compressors[&table].decompressor();
+        // The library writes whole words.
+        if decompressor.max_decompression_capacity(compressed) + size_of::<u64>() > buffer.len() {
+            return decompressor.decompress(compressed).into();
+        }
+        let length = decompressor.decompress_into(compressed, buffer);
+        // SAFETY: `decompress_into` has initialized the first `length` bytes of `buffer`.
+        unsafe { std::slice::from_raw_parts(buffer.as_ptr().cast::<u8>(), length) }.into()
     }
 
     pub(super) fn decompress_row<'a>(&self, table: TableId, entry: Entry<'a>) -> Cow<'a, [u8]> {

@@ -58,6 +58,45 @@ impl<'a> RowAccess<'a> {
     }
 }
 
+/// Where the row of a key is stored, if it has one. It is valid until that row changes, or its table is replaced.
+#[derive(Clone, Copy)]
+pub struct KeyLookup {
+    hash: KeyHash,
+    row: Option<FoundRow>,
+}
+
+#[derive(Clone, Copy)]
+struct FoundRow {
+    id: RowId,
+    partition: PartitionId,
+    stored_bytes: u32,
+}
+
+impl KeyLookup {
+    /// Returns a seeded hash of the key.
+    pub fn get_hash(self) -> u64 {
+        self.hash.0
+    }
+
+    pub fn get_partition(self) -> Option<PartitionId> {
+        self.row.map(|row| row.partition)
+    }
+
+    /// Returns the bytes that the row occupies, or 0.
+    pub fn get_stored_bytes(self) -> usize {
+        self.row.map_or(0, |row| row.stored_bytes as usize)
+    }
+
+    /// Returns the lookup that follows a delete of the row.
+    pub(crate) fn remove_row(self) -> Self {
+        Self { row: None, ..self }
+    }
+
+    fn get_location(self) -> Option<Location> {
+        self.row.map(|row| row.id.get_location())
+    }
+}
+
 pub struct RowStore {
     seed: u64,
     tables: BTreeMap<TableId, TableStore>,
@@ -138,23 +177,49 @@ impl RowStore {
     }
 
     pub fn get_row(&self, table: TableId, key: &[u8]) -> Option<StoredRow<'_>> {
-        let (table, location) = self.find_location(table, key)?;
-        Some(StoredRow {
-            partition: table.slots.get_partition(location.page_id),
-            row: table.get_row(&self.codec, location),
-        })
+        let FoundRow { id, partition, .. } = self.look_up_key(table, key).row?;
+        Some(StoredRow { partition, row: self.tables[&table].get_row(&self.codec, id.get_location()) })
+    }
+
+    /// Passes the row of `key` to `convert`, which must not access the store. Unlike `get_row`, it allocates no copy.
+    #[inline]
+    pub fn read_row<T>(&self, table: TableId, key: &[u8], convert: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let rows = self.tables.get(&table)?;
+        rows.find_entry(rows.hash_key(key), key, None, |_, entry| self.codec.read_row(table, entry, convert))
+    }
+
+    /// As `read_row`, for the key of `lookup`.
+    #[inline]
+    pub fn read_located_row<T>(
+        &self,
+        table: TableId,
+        lookup: KeyLookup,
+        convert: impl FnOnce(&[u8]) -> T,
+    ) -> Option<T> {
+        lookup.row.map(|row| self.read_row_by_id(table, row.id, convert))
     }
 
     /// Returns the partition of a row and the bytes that it occupies, without decompressing it.
     pub fn find_row(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, usize)> {
-        let (table, location) = self.find_location(table, key)?;
-        Some((table.slots.get_partition(location.page_id), table.read_entry(location, |entry| entry.row.len())))
+        self.look_up_key(table, key).row.map(|row| (row.partition, row.stored_bytes as usize))
     }
 
+    pub fn look_up_key(&self, table: TableId, key: &[u8]) -> KeyLookup {
+        self.look_up_key_in(table, key, None)
+    }
+
+    /// Finds `key` in `partition`, or in any partition.
     #[inline]
-    fn find_location(&self, table: TableId, key: &[u8]) -> Option<(&TableStore, Location)> {
-        let table = self.tables.get(&table)?;
-        Some((table, table.find_location(table.hash_key(key), key, None)?))
+    pub(crate) fn look_up_key_in(&self, table: TableId, key: &[u8], partition: Option<PartitionId>) -> KeyLookup {
+        let hash = KeyHash::compute(key, self.seed);
+        let row = self.tables.get(&table).and_then(|table| {
+            table.find_entry(hash, key, partition, |location, entry| FoundRow {
+                id: RowId::from_location(location),
+                partition: table.slots.get_partition(location.page_id),
+                stored_bytes: entry.row.len() as u32,
+            })
+        });
+        KeyLookup { hash, row }
     }
 
     /// Loads the memory or the rows that `accesses` will need into a cache. It has no other effect.
@@ -207,23 +272,28 @@ impl RowStore {
 
     /// As `apply_change`. `compressed_row` must be the result of the current codec for `change.row`.
     pub fn apply_compressed_change(&mut self, stream: StreamId, change: Change<'_>, compressed_row: Option<&[u8]>) {
-        self.apply_observed_change(stream, change, compressed_row, |_| {});
+        let lookup = self.look_up_key_in(stream.table, change.key, Some(stream.partition));
+        self.apply_observed_change(stream, change, lookup, compressed_row, |_| {});
     }
 
-    /// Calls `observe_before` with the entry that `change` replaces, unless its table was dropped.
+    /// Calls `observe_before` with the entry that `change` replaces, unless its table was dropped. `lookup` is that of its key
+    /// in `stream`.
     #[inline]
     pub(crate) fn apply_observed_change(
         &mut self,
         stream: StreamId,
-        change @ Change { key, .. }: Change<'_>,
+        change: Change<'_>,
+        lookup: KeyLookup,
         compressed_row: Option<&[u8]>,
         observe_before: impl FnOnce(Option<Entry<'_>>),
     ) {
         let Some(table) = self.tables.get_mut(&stream.table) else { return };
-        let hash = table.hash_key(key);
-        let location = table.find_location(hash, key, Some(stream.partition));
+        let (hash, location) = (lookup.hash, lookup.get_location());
         match location {
-            Some(location) => table.read_entry(location, |entry| observe_before(Some(entry))),
+            Some(location) => table.read_entry(location, |entry| {
+                debug_assert_eq!(entry.key, change.key, "the lookup of a key in {stream} is outdated");
+                observe_before(Some(entry));
+            }),
             None => observe_before(None),
         }
         write_change(table, &mut self.codec, stream, change, hash, location, compressed_row);
@@ -240,7 +310,7 @@ impl RowStore {
     pub(crate) fn restore_entry(&mut self, stream: StreamId, position: u64, key: &[u8], entry: Option<Entry<'_>>) {
         if let Some(table) = self.tables.get_mut(&stream.table) {
             let hash = table.hash_key(key);
-            let location = table.find_location(hash, key, Some(stream.partition));
+            let location = table.find_entry(hash, key, Some(stream.partition), |location, _| location);
             let indexed_entry = entry.filter(|_| !table.child_indexes.is_empty());
             let row = indexed_entry.map(|entry| self.codec.decompress_row(stream.table, entry));
             let write = RowWrite { partition: stream.partition, position, hash, location, entry, row: row.as_deref() };

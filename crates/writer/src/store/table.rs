@@ -1,8 +1,10 @@
 //! The rows of one table, in memory or on disk, with their child indexes.
 
 use std::borrow::Cow;
+use std::iter::zip;
 
 use livejoin_data::{PartitionId, TableId};
+use smallvec::SmallVec;
 
 use super::child_index::ChildIndex;
 use super::codec::{RowCodec, Sample};
@@ -29,7 +31,7 @@ pub(super) struct RowWrite<'a> {
     pub partition: PartitionId,
     pub position: u64,
     pub hash: KeyHash,
-    /// Where `find_location` has found the key in `partition`.
+    /// Where `find_entry` has found the key in `partition`.
     pub location: Option<Location>,
     pub entry: Option<Entry<'a>>,
     /// The uncompressed row of `entry`. Only child indexes need it.
@@ -99,15 +101,25 @@ impl TableStore {
         KeyHash::compute(key, self.seed)
     }
 
-    /// Finds `key` in `partition`, or in any partition.
+    /// Finds `key` in `partition`, or in any partition, and passes its entry to `convert`.
     #[inline]
-    pub fn find_location(&self, hash: KeyHash, key: &[u8], partition: Option<PartitionId>) -> Option<Location> {
-        let is_in_partition =
-            |location: Location| partition.is_none_or(|it| it == self.slots.get_partition(location.page_id));
+    pub fn find_entry<T>(
+        &self,
+        hash: KeyHash,
+        key: &[u8],
+        partition: Option<PartitionId>,
+        convert: impl FnOnce(Location, Entry<'_>) -> T,
+    ) -> Option<T> {
+        let is_match = |location: Location, entry: Entry<'_>| {
+            entry.key == key && partition.is_none_or(|it| it == self.slots.get_partition(location.page_id))
+        };
         match &self.rows {
-            Rows::Memory(rows) => rows.find_location(hash, |it| is_in_partition(it) && rows.get_entry(it).key == key),
+            Rows::Memory(rows) => rows.find_entry(hash, is_match).map(|(location, entry)| convert(location, entry)),
             Rows::Disk(rows) => {
-                rows.find_location(hash, |it| is_in_partition(it) && rows.read_entry(it, |entry| entry.key == key))
+                let mut convert = Some(convert);
+                rows.find_entry(hash, |location, entry| {
+                    convert.take_if(|_| is_match(location, entry)).map(|convert| convert(location, entry))
+                })
             }
         }
     }
@@ -136,10 +148,17 @@ impl TableStore {
         };
         if !self.child_indexes.is_empty() {
             // The lists in memory know each row's parent.
-            let is_old_row_needed = old_location.is_some() && matches!(self.rows, Rows::Disk(_));
-            let old_row = is_old_row_needed.then(|| self.get_row(codec, location).into_owned());
+            let mut old_hashes = SmallVec::<[_; 4]>::from_elem(None, self.child_indexes.len());
+            if let Rows::Disk(rows) = &self.rows
+                && old_location.is_some()
+            {
+                let hash_row = |old_row: &[u8]| {
+                    zip(&mut old_hashes, &mut self.child_indexes).for_each(|(hash, it)| *hash = it.hash_row(old_row));
+                };
+                rows.read_entry(location, |entry| codec.read_row(self.id, entry, hash_row));
+            }
             let id = RowId::from_location(location);
-            self.child_indexes.iter_mut().for_each(|index| index.update_row(id, old_row.as_deref(), row));
+            zip(old_hashes, &mut self.child_indexes).for_each(|(old_hash, index)| index.update_row(id, old_hash, row));
         }
         match (&mut self.rows, old_location, entry) {
             (Rows::Memory(rows), None, Some(entry)) => rows.insert_entry(hash, location, entry),

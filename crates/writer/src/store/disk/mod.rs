@@ -214,13 +214,17 @@ impl DiskRows {
         &self.index
     }
 
-    pub fn find_location(&self, hash: KeyHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        let find_row = |id_min| self.index.find_row(hash.get_short_hash(), id_min);
-        let mut id = find_row(RowId(0))?;
-        while !is_match(id.get_location()) {
-            id = find_row(RowId(id.0 + 1))?;
+    /// Returns the first result of `convert` for an entry with `hash`. It must not access the file.
+    #[inline]
+    pub fn find_entry<T>(&self, hash: KeyHash, mut convert: impl FnMut(Location, Entry<'_>) -> Option<T>) -> Option<T> {
+        let (mut caches, mut id_min) = (self.file.lock_caches(), RowId(0));
+        loop {
+            let id = self.index.find_cached_row(&mut caches, hash.get_short_hash(), id_min)?;
+            if let Some(result) = self.read_cached_entry(&mut caches, id, |entry| convert(id.get_location(), entry)) {
+                return Some(result);
+            }
+            id_min = RowId(id.0 + 1);
         }
-        Some(id.get_location())
     }
 
     fn get_cache_key(&self, id: RowId) -> CacheKey {
@@ -241,7 +245,11 @@ impl DiskRows {
     /// Passes the entry at `location` to `convert`, which must not access the file. A prefetched entry is uncompressed.
     #[inline]
     pub fn read_entry<T>(&self, location: Location, convert: impl FnOnce(Entry<'_>) -> T) -> T {
-        let (id, mut caches) = (RowId::from_location(location), self.file.lock_caches());
+        self.read_cached_entry(&mut self.file.lock_caches(), RowId::from_location(location), convert)
+    }
+
+    #[inline]
+    fn read_cached_entry<T>(&self, caches: &mut Caches, id: RowId, convert: impl FnOnce(Entry<'_>) -> T) -> T {
         if let Some(bytes) = caches.entries.get_bytes(self.get_cache_key(id)) {
             return convert(Entry::decode_from(bytes));
         }

@@ -44,8 +44,8 @@ impl<'a> EntryBatch<'a> {
         let is_small = |row: &[u8]| row.len() <= file.get_config().block_bytes;
         rows.retain(|(table, id)| {
             table.entries.read_entry(blocks, *id, |entry| {
-                let row = is_small(entry.row).then(|| codec.decompress_row(table.table, entry));
-                row.map(|row| Entry { key: entry.key, row: &row, is_compressed: false }.append_to(&mut bytes)).is_some()
+                let append_row = |row: &[u8]| Entry { key: entry.key, row, is_compressed: false }.append_to(&mut bytes);
+                is_small(entry.row).then(|| codec.read_row(table.table, entry, append_row)).is_some()
             })
         });
         Self { rows, bytes }

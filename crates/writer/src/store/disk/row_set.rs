@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::RowFile;
 use super::block_file::{BlockFile, BlockId, BlockKind};
-use super::cache::{CacheKey, OwnerId};
+use super::cache::{CacheKey, Caches, OwnerId};
 use crate::store::{RowId, prefetch_memory};
 
 /// A leaf is rewritten once its changes reach one part in this many of its largest size.
@@ -322,8 +322,13 @@ impl RowSet {
 
     /// Returns the lowest id with `hash` that is at least `id_min`.
     pub fn find_row(&self, hash: u32, id_min: RowId) -> Option<RowId> {
+        self.find_cached_row(&mut self.file.lock_caches(), hash, id_min)
+    }
+
+    /// As `find_row`, for a caller that has locked the caches.
+    pub(super) fn find_cached_row(&self, caches: &mut Caches, hash: u32, id_min: RowId) -> Option<RowId> {
         let read_rows = |id_min| self.read_rows(&self.file.get_blocks(), hash, id_min);
-        let rows = self.get_first_rows(hash);
+        let rows = self.get_first_rows(caches, hash);
         match rows.get_ids().iter().find(|id| **id >= id_min) {
             None if rows.is_full() => read_rows(id_min).get_ids().first().copied(),
             id => id.copied(),
@@ -335,12 +340,12 @@ impl RowSet {
         self.recent.iter().fold(false, |has_change, element| has_change | (get_hash(*element) == hash))
     }
 
-    fn get_first_rows(&self, hash: u32) -> FirstRows {
+    fn get_first_rows(&self, caches: &mut Caches, hash: u32) -> FirstRows {
         let key = self.get_cache_key(hash);
-        let cached_rows = self.file.lock_caches().first_rows.get_value(key).copied();
+        let cached_rows = caches.first_rows.get_value(key).copied();
         cached_rows.filter(|_| !self.has_recent_change(hash)).unwrap_or_else(|| {
             let rows = self.read_rows(&self.file.get_blocks(), hash, RowId(0));
-            self.file.lock_caches().first_rows.insert_value(key, rows);
+            caches.first_rows.insert_value(key, rows);
             rows
         })
     }

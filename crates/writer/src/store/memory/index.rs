@@ -85,7 +85,7 @@ impl Shard {
 
     /// Returns the index of the first bucket in the probe sequence of `tag` that is empty or matches.
     #[inline]
-    fn probe_buckets(&self, tag: u64, is_match: impl Fn(Bucket) -> bool) -> usize {
+    fn probe_buckets(&self, tag: u64, mut is_match: impl FnMut(Bucket) -> bool) -> usize {
         let mut index = self.get_home_index(tag);
         while self.buckets[index] != Bucket::EMPTY && !is_match(self.buckets[index]) {
             index = self.get_next_index(index);
@@ -157,7 +157,7 @@ impl Index {
     }
 
     #[inline]
-    pub fn find_location(&self, hash: BucketHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
+    pub fn find_location(&self, hash: BucketHash, mut is_match: impl FnMut(Location) -> bool) -> Option<Location> {
         let shard = &self.shards[hash.shard_index];
         let index = shard.probe_buckets(hash.tag, |it| it.get_tag() == hash.tag && is_match(it.get_location()));
         Some(shard.buckets[index]).filter(|&bucket| bucket != Bucket::EMPTY).map(Bucket::get_location)

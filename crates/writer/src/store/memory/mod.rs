@@ -61,8 +61,14 @@ impl MemoryRows {
     }
 
     #[inline]
-    pub fn find_location(&self, hash: KeyHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        self.index.find_location(hash.into(), is_match)
+    pub fn find_entry(
+        &self,
+        hash: KeyHash,
+        is_match: impl Fn(Location, Entry<'_>) -> bool,
+    ) -> Option<(Location, Entry<'_>)> {
+        let mut entry = None;
+        let location = self.index.find_location(hash.into(), |it| is_match(it, *entry.insert(self.get_entry(it))));
+        location.zip(entry)
     }
 
     #[inline]
@@ -121,7 +127,7 @@ impl<'a> Prefetch<'a> {
 
     #[inline]
     pub fn request_page(&mut self) {
-        if let Some(location) = self.rows.find_location(self.hash, |_| true) {
+        if let Some(location) = self.rows.index.find_location(self.hash.into(), |_| true) {
             self.request_location(location);
         } else if let Some(page_id) = self.insert_partition.and_then(|it| self.slots.get_insert_page(it)) {
             self.slots.prefetch_page(page_id);
