@@ -83,6 +83,9 @@ def print_node(node: Node, deltas: defaultdict[str, float], duration_s: float) -
         )
         if running >= 0.005:
             print(f"  {thread:16} {running:.3f} cores, {waiting:.3f} in the run queue, {slices:.0f} wake-ups/s")
+    if commit_count := deltas["livejoin_primary_transactions_total"]:
+        cpu_time_us = 1e6 * deltas["thread main running"] / commit_count
+        print(f"  {commit_count / duration_s:.0f} commits/s, {cpu_time_us:.2f} µs of the main thread each")
     for name in HISTOGRAMS:
         if deltas[f"{name}_count"] > 0:
             print(f"  {describe_histogram(name, deltas)}")
