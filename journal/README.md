@@ -113,6 +113,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The released build without a tenant column](routing-baseline.md)
 - [A busy table that all partitions join](reference-tables.md)
 - [The write path at peak](write-path.md)
+- [One lookup per changed key](one-lookup-per-key.md)
 - [One round per commit, and feeds that do not delay it](commit-rounds.md)
 - [A transaction of a million rows](large-transactions.md)
 - [Failovers in quick succession](failover.md)

@@ -39,6 +39,31 @@ with BBR. The kernel did not permit another congestion control, and had no `nete
 
 No message is treated differently, so the proofs of continuity and of the catalog are unchanged.
 
+## Results
+
+Three alternating runs of release builds with PostgreSQL 15, each scenario on 9 cores of a 32-core machine, with 315,000 and 225,000 commits. No result was wrong. The new build also has [fewer lookups](one-lookup-per-key.md),
+which cannot change a rate that the walsender limits.
+
+```sh
+scripts/measure_backlog.py target/release/livejoin --scale 0.03 --history-scale 0 --partition-count 2500 --tab-share 0.005 --commit-rate-factor 25 \
+  --postgres-connections 24 --engines 2 --gateways 1 --seed 77 --duration 7   # or: --schema normalized --duration 5
+```
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Boards: commits/s | 16,900, 25,000, 16,500 | 51,000, 53,000, 52,900 |
+| The same, from the source's resume on | 16,400, 21,000, 15,000 | 37,500, 38,300, 37,800 |
+| Boards: walsender, µs per commit | 59, 40, 61 | 20, 19, 19 |
+| Normalized: commits/s | 14,100, 15,500, 14,500 | 34,700, 33,800, 34,200 |
+| The same, from the source's resume on | 11,800, 13,100, 12,100 | 34,500, 33,800, 34,100 |
+| Normalized: walsender, µs per commit | 71, 64, 69 | 25, 24, 23 |
+
+The second rate of each schema includes a reconnect of about 2 s if the pause outlasted the connection. On a veth pair the sender also runs the receiver's half of each packet, so the gain is larger than on real hardware. Across the relay with its 4 ms,
+the boards went from 29,800 to 48,200 commits/s, in one run each on a shared machine. Separate machines and TLS were not measured.
+
+**The goals of 60,000 and 50,000 are missed.** The boards are at the walsender's roofline, with the source half idle. With the normalized schema the source takes 26 µs per commit, and the walsender nearly as much.
+Going further needs several slots, each of which would still read all WAL, or another output plugin.
+
 ## Costs
 
 - While the walsender is behind, commits are read up to 13 ms later with the smallest buffer, and 52 ms with the largest.

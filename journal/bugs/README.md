@@ -634,6 +634,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | State | Bug |
 | --- | --- |
 | fixed | [`fetchRows` ignored its signal while the token function hung](Q-abort-during-token-request.md) |
+| fixed | [A writer kept the slabs of expired keys](Q-pinned-slabs.md) |
 | fixed | [`up` was ready before its source followed PostgreSQL](Q-ready-without-an-active-writer.md) |
 | fixed | [`varchar(5)[]` lost its length](Q-array-type-modifiers.md) |
 | fixed | [Q: a bad sector over the last frames passed for a torn write](Q-bad-sector-as-torn-write.md) |
