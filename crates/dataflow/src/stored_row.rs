@@ -42,6 +42,8 @@ const LONG_FORMAT_FIRST: u8 = 128;
 /// Below this, it is `LONG_FORMAT_FIRST` plus the length of a key that is a prefix of the values.
 const WIDE_FORMAT: u8 = u8::MAX - 1;
 const GENERAL_FORMAT: u8 = u8::MAX;
+/// Exclusive.
+const SHORT_KEY_BYTES_MAX: usize = (WIDE_FORMAT - LONG_FORMAT_FIRST) as usize;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 const BOUNDARY_MAX: usize = u8::MAX as usize;
@@ -67,6 +69,41 @@ impl StoredRow {
     /// Copies `values`, which is an encoded row, and `key`, which is empty for a computed row.
     pub fn new(values: &[u8], key: &[u8]) -> Self {
         Self::write_row(values, key, allocate_block)
+    }
+
+    /// As `new`, for the leading values up to the last of `columns`, which has one bit per column. It takes one pass, but
+    /// fails unless the row is short, `key` is a prefix of it, and its other columns are NULL.
+    #[inline]
+    pub fn try_new_short(values: &[u8], key: &[u8], columns: u64) -> Option<Self> {
+        let column_count = (u64::BITS - columns.leading_zeros()) as usize;
+        let mut header = [0; BOUNDARIES_OFFSET + INDEXED_COUNT_MAX + 1];
+        let (values_start, mut encoded_values) =
+            (BOUNDARIES_OFFSET + column_count + 1, Row::new(values).iter_encoded());
+        let (mut end, mut unselected_bits) = (values_start, !columns);
+        for boundary in header.get_mut(BOUNDARIES_OFFSET + 1..values_start)? {
+            let value = encoded_values.next()?.as_bytes();
+            if unselected_bits & 1 == 1 && value[0] != EncodedValue::NULL.as_bytes()[0] {
+                return None;
+            }
+            end += value.len();
+            *boundary = end as u8;
+            unselected_bits >>= 1;
+        }
+        let values = &values[..end - values_start];
+        if end > BOUNDARY_MAX || key.len() >= SHORT_KEY_BYTES_MAX || !are_bytes_equal(values.get(..key.len())?, key) {
+            return None;
+        }
+        header[..FORMAT_OFFSET].copy_from_slice(&ONE_REFERENCE.to_ne_bytes());
+        header[FORMAT_OFFSET] = key.len() as u8;
+        header[INDEXED_COUNT_OFFSET] = column_count as u8;
+        header[BOUNDARIES_OFFSET] = values_start as u8;
+        let block = allocate_block(end);
+        // SAFETY: the block has `end` bytes, and `header` has at least `values_start`.
+        unsafe {
+            block.copy_from_nonoverlapping(NonNull::from(&header).cast(), values_start);
+            block.add(values_start).copy_from_nonoverlapping(NonNull::from(values).cast(), values.len());
+        }
+        Some(Self(block))
     }
 
     /// Passes a row to `visit`, which must drop its clones. A thread that only does this needs no pages of rows.
@@ -96,7 +133,7 @@ impl StoredRow {
         let has_unindexed_columns = usize::from(boundaries[indexed_count]) < values.len();
         let is_wide = has_unindexed_columns && Row::new(values).iter_encoded().nth(WIDE_COLUMN_COUNT_MIN - 1).is_some();
         let offset_table = if is_wide { encode_offset_table(Row::new(values)) } else { Vec::new() };
-        let has_short_key = !is_wide && key.len() < usize::from(WIDE_FORMAT - LONG_FORMAT_FIRST);
+        let has_short_key = !is_wide && key.len() < SHORT_KEY_BYTES_MAX;
         let is_key_shared = has_short_key && values.get(..key.len()).is_some_and(|it| are_bytes_equal(it, key));
         let mut values_start = BOUNDARIES_OFFSET + indexed_count + 1 + if is_key_shared { 0 } else { key.len() };
         let is_indexed = usize::from(boundaries[indexed_count]) == values.len() && values_start + end <= BOUNDARY_MAX;
@@ -134,11 +171,11 @@ impl StoredRow {
         Self(block)
     }
 
-    /// As `new`, for `values` that lack some of the columns which plans read.
-    pub fn new_narrow(values: &[u8], key: &[u8]) -> Self {
-        let row = Self::new(values, key);
-        row.get_reference_count().set(ONE_REFERENCE | NARROW_FLAG);
-        row
+    /// Marks a new row that lacks some of the columns which plans read.
+    #[inline]
+    pub fn into_narrow(self) -> Self {
+        self.get_reference_count().set(ONE_REFERENCE | NARROW_FLAG);
+        self
     }
 
     #[inline]
@@ -348,6 +385,29 @@ mod tests {
             assert_eq!(row.get_column(column as u32).decode().as_integer(), Some(column as i64));
         }
         assert!(row.get_column(2000).is_null());
+    }
+
+    #[test]
+    fn build_the_same_short_row_in_one_pass() {
+        let (rng, text, mut short_count) = (&mut StdRng::seed_from_u64(1), [b'x'; 200], 0);
+        for _ in 0..20_000 {
+            let (column_count, length_max) = *[(4, 200), (8, 40), (40, 3)].choose(rng).unwrap();
+            let lengths = Vec::from_iter((0..column_count).map(|_| rng.random_range(0..length_max)));
+            let values =
+                encode_row(lengths.iter().map(|&it| if it % 3 == 0 { Datum::Null } else { Datum::Text(&text[..it]) }));
+            let selected_count = rng.random_range(0..column_count + 2);
+            let is_selected =
+                |column: &usize| lengths.get(*column).is_none_or(|it| it % 3 != 0) || *column + 1 == selected_count;
+            let columns = (0..selected_count).filter(is_selected).map(|column| 1 << column).sum();
+            let key = Row::new(&values).split_at(rng.random_range(0..3)).0.as_bytes();
+            let Some(row) = StoredRow::try_new_short(&values, key, columns) else { continue };
+            let expected = StoredRow::new(Row::new(&values).split_at(selected_count).0.as_bytes(), key);
+            assert_eq!((row.get_key(), row.get_values()), (key, expected.get_values()));
+            assert_eq!(row.get_boundaries(), expected.get_boundaries());
+            short_count += 1;
+        }
+        assert!(short_count > 5000, "{short_count}");
+        assert!(StoredRow::try_new_short(&encode_row([1, 2, 3].map(Datum::Integer)), &[], 0b101).is_none());
     }
 
     #[test]

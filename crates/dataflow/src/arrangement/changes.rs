@@ -56,7 +56,7 @@ impl ChangeBatch {
         hasher: &KeyedHasher,
     ) {
         let hash = hasher.hash_bytes(key);
-        let new = row.map(|row| StoredRow::new(target.layout.select_columns(Row::new(row), &mut self.buffer), key));
+        let new = row.map(|row| target.layout.create_row(key, Row::new(row), &mut self.buffer));
         let key_start = self.deleted_keys.len();
         if new.is_none() {
             self.deleted_keys.extend_from_slice(key);

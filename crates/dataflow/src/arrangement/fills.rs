@@ -72,13 +72,15 @@ impl Arrangement {
         self.primary_index.reserve(rows.len());
 
         let fill = &mut Fill { index_number, hasher, shared_rows, buffer: Vec::new(), slots: Vec::new() };
+        self.prefetch_row_entries(&rows);
         let mut row_index = 0;
         for FilledRange { key_hash, answer, rows_end } in ranges {
             let start = &request.starts[answer.start_index].position;
             let is_whole = start.is_empty() && answer.next_position.is_none();
             while row_index < rows_end {
                 if row_index % BATCH_LENGTH == 0 {
-                    self.prefetch_base_rows(&rows[row_index..]);
+                    self.prefetch_row_entries(rows.get(row_index + BATCH_LENGTH..).unwrap_or_default());
+                    self.prefetch_resident_rows(&rows[row_index..]);
                 }
                 self.add_base_row(rows[row_index], is_whole && request.is_counted, fill);
                 row_index += 1;
@@ -126,14 +128,19 @@ impl Arrangement {
         ranges
     }
 
-    /// Starts loading what `add_base_row` reads: the entries of the second batch of `rows`, and the resident rows of the first.
+    /// Starts loading the entries that `add_base_row` reads for the first batch of `rows`.
     #[inline]
-    fn prefetch_base_rows(&self, rows: &[BaseRow<'_>]) {
-        let changed_keys = self.residency.as_ref().map(|it| &it.changed_keys).filter(|keys| !keys.is_empty());
-        for row in rows.iter().take(2 * BATCH_LENGTH) {
-            self.primary_index.prefetch_home(row.key.hash as u32);
-            changed_keys.into_iter().for_each(|keys| keys.prefetch_key(row.key.hash));
+    fn prefetch_row_entries(&self, rows: &[BaseRow<'_>]) {
+        let batch = &rows[..rows.len().min(BATCH_LENGTH)];
+        batch.iter().for_each(|row| self.primary_index.prefetch_home(row.key.hash as u32));
+        if let Some(changed_keys) = self.residency.as_ref().map(|it| &it.changed_keys).filter(|keys| !keys.is_empty()) {
+            batch.iter().for_each(|row| changed_keys.prefetch_key(row.key.hash));
         }
+    }
+
+    /// Starts loading the rows that it compares. Should follow `prefetch_row_entries`.
+    #[inline]
+    fn prefetch_resident_rows(&self, rows: &[BaseRow<'_>]) {
         // The rows of a key are mostly all resident, or all missing.
         let find_slot = |row: &BaseRow<'_>| self.primary_index.find(row.key.hash as u32, |_| true);
         let batch = &rows[..rows.len().min(BATCH_LENGTH)];
@@ -144,29 +151,34 @@ impl Arrangement {
     }
 
     /// `is_narrow` tells whether memory needs only its narrow row. `link_base_rows` must follow the rows of each key.
-    #[inline]
+    #[inline(always)]
     pub(super) fn add_base_row(&mut self, base_row: BaseRow<'_>, is_narrow: bool, fill: &mut Fill<'_, '_>) {
         let BaseRow { key, values } = base_row;
         if self.residency.as_ref().is_some_and(|residency| residency.has_changed(key.hash)) {
             self.resolve_update(base_row, fill);
             return self.link_changed_row(key, fill);
         }
-        let slot = self.find_slot(key);
-        if let Some(slot) = slot.filter(|&slot| is_narrow || !self.get_row(slot).is_narrow()) {
-            return fill.slots.push(slot);
-        }
-        let row = match is_narrow {
-            true => self.create_narrow_row(key.bytes, values, &mut fill.buffer),
-            false => self.create_base_row(base_row, fill),
+        self.primary_index.reserve(1);
+        let has_key =
+            |slot: Slot| self.rows[slot as usize].as_ref().is_some_and(|it| are_bytes_equal(it.get_key(), key.bytes));
+        let slot = match self.primary_index.find_or_insert(key.hash as u32, has_key, self.slots.peek_slot()) {
+            Some(slot) if is_narrow || !self.get_row(slot).is_narrow() => slot,
+            Some(slot) => {
+                let row = self.create_base_row(base_row, fill);
+                self.replace_row(Some(slot), key.hash as u32, Some(&row), fill.hasher, &mut fill.buffer);
+                slot
+            }
+            None => {
+                let row = match is_narrow {
+                    true => self.create_narrow_row(key.bytes, values, &mut fill.buffer),
+                    false => self.create_base_row(base_row, fill),
+                };
+                let slot = self.slots.allocate_slot();
+                self.set_row_bytes(self.row_bytes + row.get_allocated_bytes());
+                *get_or_grow(&mut self.rows, slot) = Some(row);
+                slot
+            }
         };
-        if slot.is_some() {
-            self.replace_row(slot, key.hash as u32, Some(&row), fill.hasher, &mut fill.buffer);
-            return fill.slots.extend(slot);
-        }
-        let slot = self.slots.allocate_slot();
-        self.set_row_bytes(self.row_bytes + row.get_allocated_bytes());
-        *get_or_grow(&mut self.rows, slot) = Some(row);
-        self.primary_index.insert(key.hash as u32, slot);
         fill.slots.push(slot);
     }
 
@@ -197,11 +209,12 @@ impl Arrangement {
 
     #[inline]
     fn create_base_row(&self, BaseRow { key, values }: BaseRow<'_>, fill: &mut Fill<'_, '_>) -> StoredRow {
-        let row = StoredRow::new(self.layout.select_columns(values, &mut fill.buffer), key.bytes);
+        let row = self.layout.create_row(key.bytes, values, &mut fill.buffer);
         fill.shared_rows.deduplicate_row(row, key)
     }
 
     /// Makes `base_row` the old row of its first update, if that is unresolved.
+    #[inline(never)]
     fn resolve_update(&mut self, base_row: BaseRow<'_>, fill: &mut Fill<'_, '_>) {
         let changed_key = self.residency.as_mut().and_then(|it| it.changed_keys.find_value_mut(base_row.key.hash));
         let cursor = changed_key.and_then(|changed_key| changed_key.take_unresolved_update());

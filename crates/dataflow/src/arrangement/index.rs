@@ -148,10 +148,8 @@ impl Index {
         let Some(slots) = &mut self.slots else { return };
         let indexed_end = self.first_unindexed_slot.unwrap_or(Slot::MAX);
         new_slots.retain(|&slot| slot < indexed_end && !slots.contains_slot(slot));
-        if new_slots.is_empty() {
-            return;
-        }
-        let had_rows = slots.insert_all(hash, new_slots);
+        let Some((&slot, further_slots)) = new_slots.split_first() else { return };
+        let had_rows = slots.insert_all(hash, slot, further_slots);
         if let Some(sorted) = self.large_keys.get_mut(&hash) {
             let compute_position = |slot| self.definition.compute_position(get_row(rows, slot), hasher, buffer);
             sorted.extend(new_slots.iter().copied().map(compute_position).zip(new_slots.iter().copied()));

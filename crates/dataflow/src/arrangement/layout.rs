@@ -12,6 +12,8 @@ use crate::stored_row::StoredRow;
 pub(crate) struct Layout {
     /// Whether each column is stored. Other columns keep their index and hold NULL.
     is_column_used: Vec<bool>,
+    /// The same columns.
+    column_mask: ColumnMask,
     indexes: Vec<Arc<IndexDefinition>>,
     /// The columns that counts read. `None` if no plan has a count of this table.
     counted_columns: Option<ColumnMask>,
@@ -21,6 +23,7 @@ impl Layout {
     pub fn add_scan(&mut self, columns: impl Iterator<Item = usize>, index: &Arc<IndexDefinition>) {
         columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
         index.key.list_columns().into_iter().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
+        self.column_mask = self.iter_used_columns().collect();
         if !self.indexes.contains(index) {
             self.indexes.push(index.clone());
         }
@@ -34,7 +37,7 @@ impl Layout {
     pub fn find_narrow_columns(&self) -> Option<ColumnMask> {
         let index_columns = self.indexes.iter().map(|index| index.get_column_mask());
         let columns = index_columns.fold(self.counted_columns?, ColumnMask::unite_with).remove_high_columns();
-        (!columns.contains_all(self.iter_used_columns().collect())).then_some(columns)
+        (!columns.contains_all(self.column_mask)).then_some(columns)
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -64,6 +67,13 @@ impl Layout {
         let is_equal = |column: u32| left.get_column(column).as_bytes() == right.get_column(column).as_bytes();
         self.iter_used_columns().all(|column| is_equal(column as u32))
             && self.indexes.iter().all(|index| index.is_entry_unchanged(left, right))
+    }
+
+    /// Returns a stored row with the result of `select_columns`.
+    #[inline]
+    pub fn create_row(&self, primary_key: &[u8], values: Row<'_>, buffer: &mut Vec<u8>) -> StoredRow {
+        StoredRow::try_new_short(values.as_bytes(), primary_key, self.column_mask.get_bits())
+            .unwrap_or_else(|| StoredRow::new(self.select_columns(values, buffer), primary_key))
     }
 
     /// Returns `row` with NULL for each unused column, and without those at its end.

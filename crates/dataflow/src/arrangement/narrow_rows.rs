@@ -22,7 +22,7 @@ use crate::stored_row::StoredRow;
 const HIGH_COLUMNS_BIT: usize = u64::BITS as usize - 1;
 
 /// A set of columns, one bit each.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct ColumnMask(u64);
 
 impl FromIterator<usize> for ColumnMask {
@@ -32,6 +32,10 @@ impl FromIterator<usize> for ColumnMask {
 }
 
 impl ColumnMask {
+    pub fn get_bits(self) -> u64 {
+        self.0
+    }
+
     pub fn unite_with(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -63,9 +67,11 @@ impl Arrangement {
         ColumnMask::covers_count(self.narrow_columns, counted_columns)
     }
 
+    #[inline]
     pub(super) fn create_narrow_row(&self, key: &[u8], values: Row<'_>, buffer: &mut Vec<u8>) -> StoredRow {
         let ColumnMask(bits) = self.narrow_columns.expect("only an arrangement with narrow rows has counted keys");
         let selection = (0..u64::BITS - bits.leading_zeros()).map(|column| bits >> column & 1 == 1);
-        StoredRow::new_narrow(select_columns(values, selection, buffer), key)
+        let row = StoredRow::try_new_short(values.as_bytes(), key, bits);
+        row.unwrap_or_else(|| StoredRow::new(select_columns(values, selection, buffer), key)).into_narrow()
     }
 }

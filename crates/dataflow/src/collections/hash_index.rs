@@ -63,6 +63,19 @@ impl HashIndex {
         self.store_entry(Entry { hash, slot });
     }
 
+    /// Returns the slot that `has_key`, or else adds `new_slot`. Must follow `reserve`.
+    #[inline]
+    pub fn find_or_insert(&mut self, hash: u32, has_key: impl FnMut(Slot) -> bool, new_slot: Slot) -> Option<Slot> {
+        match self.find_index(hash, has_key) {
+            Ok(index) => Some(self.entries[index].slot),
+            Err(index) => {
+                self.entries[index] = Entry { hash, slot: new_slot };
+                self.occupied_count += 1;
+                None
+            }
+        }
+    }
+
     /// Makes room for `slot_count` further slots.
     #[inline]
     pub fn reserve(&mut self, slot_count: usize) {
@@ -177,20 +190,21 @@ impl MultiIndex {
 
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
-        self.insert_all(hash, &[slot]);
+        self.insert_all(hash, slot, &[]);
     }
 
-    /// `slots` must not be empty. Returns whether the list had other slots.
-    #[inline]
-    pub fn insert_all(&mut self, hash: u32, slots: &[Slot]) -> bool {
-        let index = self.heads.find_index(hash, |_| true).ok();
-        let mut head = index.map_or(NO_SLOT, |index| self.heads.entries[index].slot);
-        slots.iter().for_each(|&slot| self.links.push_front(&mut head, slot));
-        match index {
-            Some(index) => self.heads.entries[index].slot = head,
-            None => self.heads.insert(hash, head),
-        }
-        index.is_some()
+    /// Adds `slot` and `further_slots`. Returns whether the list had other slots.
+    #[inline(always)]
+    pub fn insert_all(&mut self, hash: u32, slot: Slot, further_slots: &[Slot]) -> bool {
+        self.heads.reserve(1);
+        let (Ok(index) | Err(index)) = self.heads.find_index(hash, |_| true);
+        let head = &mut self.heads.entries[index];
+        let had_slots = head.slot != NO_SLOT;
+        head.hash = hash;
+        self.heads.occupied_count += usize::from(!had_slots);
+        self.links.push_front(&mut head.slot, slot);
+        further_slots.iter().for_each(|&slot| self.links.push_front(&mut head.slot, slot));
+        had_slots
     }
 
     #[inline]

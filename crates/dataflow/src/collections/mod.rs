@@ -60,26 +60,35 @@ impl SlotAllocator {
     }
 }
 
-/// Extends `elements` to at least `length`. Capacity grows by about a fifth, since doubling would leave gigabytes unused.
+/// Extends `elements` to at least `length`.
 #[inline]
-pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, create_element: impl FnMut() -> T) {
-    if length > elements.len() {
+pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, mut create_element: impl FnMut() -> T) {
+    while elements.len() < length {
         reserve_length(elements, length);
-        elements.resize_with(length, create_element);
+        elements.push(create_element());
     }
 }
 
 #[inline]
 pub(crate) fn reserve_length<T>(elements: &mut Vec<T>, length: usize) {
     if length > elements.capacity() {
-        elements.reserve_exact(round_capacity::<T>(length + length / 8 + 3) - elements.len());
+        grow_capacity(elements, length);
     }
+}
+
+/// Growth by a fifth copies each element five times, which was a third of the cache misses of first results. Doubling would
+/// leave gigabytes unused. So the factor is about 1.4, and 1.2 for a large vector (journal/first-results.md).
+#[cold]
+fn grow_capacity<T>(elements: &mut Vec<T>, length: usize) {
+    const LARGE_VECTOR_BYTES_MIN: usize = 1 << 20;
+    let divisor = if length * size_of::<T>() < LARGE_VECTOR_BYTES_MIN { 3 } else { 8 };
+    elements.reserve_exact(round_capacity::<T>(length + length / divisor + 3) - elements.len());
 }
 
 /// Returns the new length of a hash table of `length` entries, if more than 3/4 of them would be occupied by `occupied_count`.
 #[inline]
 fn find_grown_length(length: usize, occupied_count: usize) -> Option<usize> {
-    (occupied_count * 4 > length * 3).then(|| (length * 4 / 3 + 4).max((occupied_count * 4).div_ceil(3)))
+    (occupied_count * 4 > length * 3).then(|| occupied_count * 7 / 4 + 2)
 }
 
 /// Returns the capacity that fills the allocator's block for `length` elements. It has four block sizes per power of two.
