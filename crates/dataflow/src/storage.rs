@@ -11,7 +11,7 @@ use livejoin_data::{InputId, Row};
 use livejoin_progress::Version;
 
 use crate::Limits;
-use crate::arrangement::{IndexDefinition, IndexKey, Layout};
+use crate::arrangement::{IndexDefinition, IndexKey, Layout, MergedStarts};
 use crate::collections::{NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -142,6 +142,7 @@ pub struct ReadRequest {
     pub(crate) index_number: usize,
     /// Whether narrow rows suffice.
     pub(crate) is_counted: bool,
+    pub(crate) merges: Vec<MergedStarts>,
     /// Identifies the base.
     pub(crate) generation: u64,
     /// The instance that requested the first start, which is charged for the response.
@@ -159,6 +160,7 @@ impl ReadRequest {
             is_urgent: false,
             index_number: 0,
             is_counted: false,
+            merges: Vec::new(),
             generation: 0,
             instance: NO_SLOT,
         }

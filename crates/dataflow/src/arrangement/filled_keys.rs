@@ -1,5 +1,6 @@
 //! The keys and ranges of one index for which memory holds every row of a stored input.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -18,6 +19,11 @@ pub(crate) struct PositionRange {
 
 impl PositionRange {
     pub const WHOLE_KEY: Self = Self { start: SortPosition::new_const(), end: None };
+
+    #[inline]
+    pub fn is_before_end(&self, position: &[u8]) -> bool {
+        self.end.as_ref().is_none_or(|end| position < &end[..])
+    }
 
     fn is_empty(&self) -> bool {
         self.end.as_ref().is_some_and(|end| *end <= self.start)
@@ -61,45 +67,94 @@ impl RangeSet {
     }
 }
 
+/// The first bytes of a position, or a lower bound on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct PositionPrefix([u8; POSITION_PREFIX_BYTES]);
+
+const POSITION_PREFIX_BYTES: usize = 7;
+
+impl PositionPrefix {
+    /// Returns a bound that is at most every position with `sort_key`. Appends to that.
+    #[inline]
+    pub fn from_sort_key(sort_key: &mut Vec<u8>) -> Self {
+        sort_key.extend_from_slice(&[0; POSITION_PREFIX_BYTES]);
+        Self(*sort_key.first_chunk().expect("the key is padded"))
+    }
+
+    /// Returns the positions below it.
+    #[inline]
+    pub fn to_range(self) -> PositionRange {
+        PositionRange { start: SortPosition::new(), end: Some(SortPosition::from_slice(&self.0)) }
+    }
+}
+
+impl Ord for PositionPrefix {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let to_number = |&Self([a, b, c, d, e, f, g]): &Self| u64::from_be_bytes([0, a, b, c, d, e, f, g]);
+        to_number(self).cmp(&to_number(other))
+    }
+}
+
+impl PartialOrd for PositionPrefix {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 /// How much of a key memory holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Coverage {
     Empty,
+    /// The positions below this one. See [`super::truncation`].
+    Truncated(PositionPrefix),
     Partial,
     Whole,
 }
 
-/// The flags of a key, of which at least `FILLED` or `COUNTED` is set.
 #[derive(Clone, Copy, PartialEq)]
-struct KeyFlags(u8);
+struct KeyState {
+    /// At least `FILLED` or `COUNTED` is set.
+    flags: u8,
+    /// Meaningless unless the key is `TRUNCATED`.
+    truncated_end: PositionPrefix,
+}
 
 /// Some or all of the key is filled.
 const FILLED: u8 = 1;
 /// Only its ranges in `partial_keys` are.
 const PARTIAL: u8 = 2;
+/// Only its positions below `truncated_end` are. It excludes `PARTIAL`, which takes about 40 times the memory.
+const TRUNCATED: u8 = 4;
 /// Memory holds every row of the whole key at least as a narrow one.
-const COUNTED: u8 = 4;
+const COUNTED: u8 = 8;
 /// The filled part was read since eviction last considered it.
-const FILLED_READ: u8 = 8;
+const FILLED_READ: u8 = 16;
 /// The same for the narrow rows.
-const COUNTED_READ: u8 = 16;
+const COUNTED_READ: u8 = 32;
 
-impl TableValue for KeyFlags {
-    const VACANT: Self = Self(0);
+impl TableValue for KeyState {
+    const VACANT: Self = Self::from_flags(0);
 }
 
-impl KeyFlags {
+impl KeyState {
+    const fn from_flags(flags: u8) -> Self {
+        Self { flags, truncated_end: PositionPrefix([0; POSITION_PREFIX_BYTES]) }
+    }
+
     #[inline]
     fn has_any(self, flags: u8) -> bool {
-        self.0 & flags != 0
+        self.flags & flags != 0
     }
 
     #[inline]
     fn get_coverage(self) -> Coverage {
-        match (self.has_any(FILLED), self.has_any(PARTIAL)) {
-            (false, _) => Coverage::Empty,
-            (true, true) => Coverage::Partial,
-            (true, false) => Coverage::Whole,
+        match self.flags & (FILLED | PARTIAL | TRUNCATED) {
+            0 => Coverage::Empty,
+            FILLED => Coverage::Whole,
+            _ if self.has_any(TRUNCATED) => Coverage::Truncated(self.truncated_end),
+            _ => Coverage::Partial,
         }
     }
 }
@@ -107,7 +162,7 @@ impl KeyFlags {
 /// Keys are identified by their keyed hashes, as rows are. One lookup gives the whole state of a key.
 #[derive(Default)]
 pub(super) struct FilledKeys {
-    keys: KeyTable<KeyFlags>,
+    keys: KeyTable<KeyState>,
     partial_keys: FxHashMap<KeyHash, RangeSet>,
 }
 
@@ -130,8 +185,8 @@ impl FilledKeys {
     /// Also returns whether the key is counted.
     #[inline]
     pub fn get_coverage(&self, hash: KeyHash) -> (Coverage, bool) {
-        let flags = self.keys.find_value(hash).copied().unwrap_or(KeyFlags::VACANT);
-        (flags.get_coverage(), flags.has_any(COUNTED))
+        let state = self.keys.find_value(hash).copied().unwrap_or(KeyState::VACANT);
+        (state.get_coverage(), state.has_any(COUNTED))
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
@@ -140,8 +195,8 @@ impl FilledKeys {
 
     /// Yields each filled key with false, and each counted one with true.
     pub fn list_keys(&self) -> impl Iterator<Item = (KeyHash, bool)> {
-        self.keys.iter_entries().flat_map(|(hash, flags)| {
-            [FILLED, COUNTED].into_iter().filter(move |&flag| flags.has_any(flag)).map(move |it| (hash, it == COUNTED))
+        self.keys.iter_entries().flat_map(|(hash, state)| {
+            [FILLED, COUNTED].into_iter().filter(move |&flag| state.has_any(flag)).map(move |it| (hash, it == COUNTED))
         })
     }
 
@@ -157,50 +212,67 @@ impl FilledKeys {
     /// Notes a read of the key, or of its narrow rows if it `is_counted`, and returns how much of that memory holds.
     #[inline]
     pub fn record_read(&mut self, hash: KeyHash, is_counted: bool) -> Coverage {
-        let Some(flags) = self.keys.find_value_mut(hash) else { return Coverage::Empty };
-        if is_counted && (flags.has_any(COUNTED) || flags.get_coverage() == Coverage::Whole) {
-            flags.0 |= COUNTED | COUNTED_READ;
+        let Some(state) = self.keys.find_value_mut(hash) else { return Coverage::Empty };
+        if is_counted && (state.has_any(COUNTED) || state.get_coverage() == Coverage::Whole) {
+            state.flags |= COUNTED | COUNTED_READ;
             return Coverage::Whole;
         }
         // A count of a key that takes several responses keeps the ranges that it has so far.
-        if flags.has_any(FILLED) {
-            flags.0 |= FILLED_READ;
+        if state.has_any(FILLED) {
+            state.flags |= FILLED_READ;
         }
-        flags.get_coverage()
+        state.get_coverage()
     }
 
     /// Returns whether the key, or its narrow rows if it `is_counted`, were read since the last call.
     pub fn take_recent_read(&mut self, hash: KeyHash, is_counted: bool) -> bool {
         let read_flag = if is_counted { COUNTED_READ } else { FILLED_READ };
-        let Some(flags) = self.keys.find_value_mut(hash).filter(|flags| flags.has_any(read_flag)) else { return false };
-        flags.0 &= !read_flag;
+        let Some(state) = self.keys.find_value_mut(hash).filter(|state| state.has_any(read_flag)) else { return false };
+        state.flags &= !read_flag;
         true
     }
 
     /// Returns the filled range of a partial key that contains `position`.
     pub fn find_range(&self, hash: KeyHash, position: &[u8]) -> Option<PositionRange> {
         let range = self.partial_keys.get(&hash)?.find_preceding(position)?;
-        range.end.as_ref().is_none_or(|end| position < &end[..]).then_some(range)
+        range.is_before_end(position).then_some(range)
     }
 
     /// If it `is_counted`, only the narrow rows of the key are in memory.
     #[inline]
     pub fn insert_whole_key(&mut self, hash: KeyHash, is_counted: bool) {
         let added_flags = if is_counted { COUNTED | COUNTED_READ } else { FILLED | FILLED_READ };
-        let flags = self.keys.ensure_value(hash, KeyFlags(added_flags));
-        flags.0 |= added_flags;
-        if !is_counted && flags.has_any(PARTIAL) {
-            flags.0 &= !PARTIAL;
+        let state = self.keys.ensure_value(hash, KeyState::from_flags(added_flags));
+        state.flags |= added_flags;
+        if !is_counted && state.has_any(PARTIAL | TRUNCATED) {
+            state.flags &= !(PARTIAL | TRUNCATED);
             self.partial_keys.remove(&hash);
         }
     }
 
+    /// Fills the positions below `end`.
+    #[inline]
+    pub fn insert_truncated_key(&mut self, hash: KeyHash, end: PositionPrefix) {
+        let new_state = KeyState { flags: FILLED | TRUNCATED | FILLED_READ, truncated_end: end };
+        let state = self.keys.ensure_value(hash, new_state);
+        match state.get_coverage() {
+            Coverage::Empty => *state = KeyState { flags: state.flags | new_state.flags, ..new_state },
+            Coverage::Truncated(previous_end) if previous_end == end => state.flags |= FILLED_READ,
+            _ => self.insert_range(hash, end.to_range()),
+        }
+    }
+
     pub fn insert_range(&mut self, hash: KeyHash, range: PositionRange) {
-        if range == PositionRange::WHOLE_KEY || self.is_whole(hash) {
+        let (coverage, _) = self.get_coverage(hash);
+        if range == PositionRange::WHOLE_KEY || coverage == Coverage::Whole {
             return self.insert_whole_key(hash, false);
         }
-        self.keys.ensure_value(hash, KeyFlags(FILLED)).0 |= FILLED | PARTIAL | FILLED_READ;
+        let state = self.keys.ensure_value(hash, KeyState::from_flags(FILLED));
+        state.flags = state.flags & !TRUNCATED | FILLED | PARTIAL | FILLED_READ;
         let ranges = self.partial_keys.entry(hash).or_default();
+        if let Coverage::Truncated(end) = coverage {
+            ranges.insert(end.to_range());
+        }
         ranges.insert(range);
         if ranges.iter().next() == Some(PositionRange::WHOLE_KEY) {
             self.insert_whole_key(hash, false);
@@ -209,14 +281,15 @@ impl FilledKeys {
 
     /// Keeps only the filled parts of a key that lie in one of `ranges`.
     pub fn retain_ranges(&mut self, hash: KeyHash, ranges: Vec<PositionRange>) {
-        if !self.clear_flags(hash, FILLED | PARTIAL | FILLED_READ) {
-            return;
-        }
-        let partial_ranges = self.partial_keys.remove(&hash);
-        if ranges.is_empty() {
-            return;
-        }
-        let filled = partial_ranges.map_or(vec![PositionRange::WHOLE_KEY], |it| it.iter().collect());
+        let (coverage, _) = self.get_coverage(hash);
+        self.clear_flags(hash, FILLED | PARTIAL | TRUNCATED | FILLED_READ);
+        let filled = match coverage {
+            Coverage::Partial => self.partial_keys.remove(&hash).expect("a partial key has ranges").iter().collect(),
+            _ if ranges.is_empty() => return,
+            Coverage::Empty => return,
+            Coverage::Truncated(end) => vec![end.to_range()],
+            Coverage::Whole => vec![PositionRange::WHOLE_KEY],
+        };
         for range in ranges {
             let first = filled.partition_point(|filled| filled.end.as_ref().is_some_and(|end| *end <= range.start));
             let parts = filled[first..].iter().map(|filled| filled.intersect(&range));
@@ -232,13 +305,11 @@ impl FilledKeys {
         self.keys.shrink_if_sparse();
     }
 
-    /// Returns whether the key had any of `cleared_flags`.
-    fn clear_flags(&mut self, hash: KeyHash, cleared_flags: u8) -> bool {
-        let Some(flags) = self.keys.find_value_mut(hash).filter(|it| it.has_any(cleared_flags)) else { return false };
-        match flags.0 & !cleared_flags {
+    fn clear_flags(&mut self, hash: KeyHash, cleared_flags: u8) {
+        let Some(state) = self.keys.find_value_mut(hash) else { return };
+        match state.flags & !cleared_flags {
             0 => _ = self.keys.remove_key(hash),
-            remaining_flags => flags.0 = remaining_flags,
+            remaining_flags => state.flags = remaining_flags,
         }
-        true
     }
 }

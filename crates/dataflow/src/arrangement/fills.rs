@@ -5,7 +5,9 @@
 
 use livejoin_data::{Change, ChangeReader, Row};
 
+use super::filled_keys::PositionPrefix;
 use super::requests::compute_request_key;
+use super::truncation::truncate_ranges;
 use super::update_index::IndexedHistory;
 use super::{Arrangement, PositionRange, SharedRows, SortPosition};
 use crate::bytes::are_bytes_equal;
@@ -29,9 +31,11 @@ impl<'a> BaseRow<'a> {
 }
 
 /// The answer to one start.
-struct FilledRange<'a> {
+pub(super) struct FilledRange<'a> {
     key_hash: KeyHash,
-    answer: RangeRows<'a>,
+    pub answer: RangeRows<'a>,
+    /// Replaces the next position of `answer`, if rows have been dropped from it.
+    pub truncated_end: Option<PositionPrefix>,
     /// An index into the parsed rows of the response.
     rows_end: usize,
 }
@@ -61,6 +65,7 @@ impl Arrangement {
         else {
             return;
         };
+        truncate_ranges(request, &mut ranges);
         let mut rows = Vec::with_capacity(response.rows.len() / size_of::<BaseRow<'_>>());
         for range in &mut ranges {
             rows.extend(ChangeReader::new(range.answer.rows).map(|change| BaseRow::from_change(change, hasher)));
@@ -74,7 +79,7 @@ impl Arrangement {
         let fill = &mut Fill { index_number, hasher, shared_rows, buffer: Vec::new(), slots: Vec::new() };
         self.prefetch_row_entries(&rows);
         let mut row_index = 0;
-        for FilledRange { key_hash, answer, rows_end } in ranges {
+        for FilledRange { key_hash, answer, truncated_end, rows_end } in ranges {
             let start = &request.starts[answer.start_index].position;
             let is_whole = start.is_empty() && answer.next_position.is_none();
             while row_index < rows_end {
@@ -87,7 +92,9 @@ impl Arrangement {
             }
             self.link_base_rows(key_hash, fill);
             let filled_keys = &mut self.get_index_mut(index_number).filled_keys;
-            if is_whole {
+            if let Some(end) = truncated_end {
+                filled_keys.insert_truncated_key(key_hash, end);
+            } else if is_whole {
                 filled_keys.insert_whole_key(key_hash, request.is_counted);
             } else {
                 let end = answer.next_position.map(SortPosition::from_slice);
@@ -115,7 +122,7 @@ impl Arrangement {
             let (key_hash, request_key) = hashes[answer.start_index];
             if !residency.sparse_reads.accept_rows(request_key, answer) {
                 residency.shared.empty_key_count.update(|count| count + usize::from(answer.rows.is_empty()));
-                ranges.push(FilledRange { key_hash, answer, rows_end: 0 });
+                ranges.push(FilledRange { key_hash, answer, truncated_end: None, rows_end: 0 });
             }
         }
         for (_, request_key) in hashes {

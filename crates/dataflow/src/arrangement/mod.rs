@@ -22,6 +22,7 @@ mod requests;
 mod residency;
 mod shared_rows;
 mod sparse_read;
+mod truncation;
 mod update_index;
 mod watchers;
 
@@ -47,6 +48,7 @@ pub(crate) use self::requests::{KeyDemand, Miss};
 pub(crate) use self::residency::{Residency, SharedResidency};
 pub(crate) use self::shared_rows::SharedRows;
 pub(crate) use self::sparse_read::LoadedRange;
+pub(crate) use self::truncation::{MergeDemand, MergedStarts};
 use self::watchers::Watchers;
 use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, prefetch_front};
 use crate::hash::KeyedHasher;

@@ -123,6 +123,7 @@ fn find_row_need(
         let (coverage, is_counted) = filled_keys.get_coverage(hash);
         let is_filled = match coverage {
             Coverage::Empty => false,
+            Coverage::Truncated(end) => end.to_range().is_before_end(&definition.compute_position(row, hasher, buffer)),
             Coverage::Partial => {
                 filled_keys.find_range(hash, &definition.compute_position(row, hasher, buffer)).is_some()
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::filled_keys::Coverage;
-use super::{Arrangement, ColumnMask, IndexDefinition, IndexKey, PositionRange};
+use super::{Arrangement, ColumnMask, IndexDefinition, IndexKey, MergeDemand, MergedStarts, PositionRange};
 use crate::Limits;
 use crate::hash::{HashedKey, KeyHash, KeyedHasher, combine_hashes};
 use crate::storage::{IndexEntry, ReadRequest, StoredIndex};
@@ -36,11 +36,13 @@ pub(crate) struct KeyDemand<'a> {
     pub row_count: usize,
     /// The columns that the operator reads, if it only counts the rows of the whole key.
     pub counted_columns: Option<ColumnMask>,
+    /// Only a merge reads a truncated key. Any other operator requests it from its start, as if nothing of it were filled.
+    pub merge: Option<MergeDemand>,
 }
 
 impl<'a> KeyDemand<'a> {
     pub fn new(index_number: usize, key: HashedKey<'a>, row_count: usize) -> Self {
-        Self { index_number, key, row_count, counted_columns: None }
+        Self { index_number, key, row_count, counted_columns: None, merge: None }
     }
 }
 
@@ -83,6 +85,9 @@ impl Arrangement {
         let range = match self.find_coverage(demand, hasher) {
             Coverage::Whole => return Ok(PositionRange::WHOLE_KEY),
             Coverage::Partial => self.get_index(demand.index_number).filled_keys.find_range(demand.key.hash, position),
+            Coverage::Truncated(end) => {
+                Some(end.to_range()).filter(|it| demand.merge.is_some() && it.is_before_end(position))
+            }
             Coverage::Empty => None,
         };
         range.ok_or_else(|| self.request_rows(demand, position, hasher))
@@ -97,7 +102,7 @@ impl Arrangement {
                 let first_range = self.get_index(demand.index_number).filled_keys.find_range(demand.key.hash, &[]);
                 Err(self.request_rows(demand, &first_range.and_then(|range| range.end).unwrap_or_default(), hasher))
             }
-            Coverage::Empty => Err(self.request_rows(demand, &[], hasher)),
+            Coverage::Empty | Coverage::Truncated(_) => Err(self.request_rows(demand, &[], hasher)),
         }
     }
 
@@ -164,7 +169,7 @@ impl Arrangement {
     }
 
     fn request_rows(&mut self, demand: KeyDemand<'_>, position: &[u8], hasher: &KeyedHasher) -> Miss {
-        let KeyDemand { index_number, key, row_count, counted_columns } = demand;
+        let KeyDemand { index_number, key, row_count, counted_columns, merge } = demand;
         let is_counted = self.are_narrow_rows_sufficient(counted_columns);
         let residency = self.residency.as_mut().expect("only a stored input lacks rows");
         if !residency.unanswered.insert(compute_request_key(index_number, key.hash, position, hasher)) {
@@ -172,27 +177,40 @@ impl Arrangement {
         }
         let is_urgent = !residency.shared.is_hydrating.get();
         let mut requests = residency.shared.requests.borrow_mut();
-        let open_request = requests.iter_mut().rev().take(OPEN_REQUEST_COUNT).find(|request| {
+        let open_index = requests.iter().rev().take(OPEN_REQUEST_COUNT).position(|request| {
             (request.generation, request.index_number) == (residency.generation, index_number)
                 && (request.row_count, request.is_urgent, request.is_counted) == (row_count, is_urgent, is_counted)
                 && request.starts.len() < REQUEST_START_COUNT_MAX
         });
-        let start = IndexEntry { key: key.bytes.to_vec(), position: position.to_vec() };
-        match open_request {
-            Some(request) => request.starts.push(start),
-            None => {
-                let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
-                requests.push(ReadRequest {
-                    input: residency.input,
-                    index: StoredIndex { definition: index.definition.clone(), hasher: *hasher },
-                    starts: vec![start],
-                    row_count,
-                    is_urgent,
-                    index_number,
-                    is_counted,
-                    generation: residency.generation,
-                    instance: residency.shared.running_instance.get(),
-                });
+        let instance = residency.shared.running_instance.get();
+        if open_index.is_none() {
+            let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
+            requests.push(ReadRequest {
+                input: residency.input,
+                index: StoredIndex { definition: index.definition.clone(), hasher: *hasher },
+                starts: Vec::new(),
+                row_count,
+                is_urgent,
+                index_number,
+                is_counted,
+                merges: Vec::new(),
+                generation: residency.generation,
+                instance,
+            });
+        }
+        let request = requests.iter_mut().nth_back(open_index.unwrap_or(0)).expect("it was found or added");
+        let start_index = request.starts.len();
+        request.starts.push(IndexEntry { key: key.bytes.to_vec(), position: position.to_vec() });
+        if let Some(demand) = merge.filter(|_| position.is_empty()) {
+            match request.merges.last_mut() {
+                Some(last)
+                    if (last.instance, last.demand, last.start_indexes.end) == (instance, demand, start_index) =>
+                {
+                    last.start_indexes.end += 1;
+                }
+                _ => {
+                    request.merges.push(MergedStarts { instance, demand, start_indexes: start_index..start_index + 1 })
+                }
             }
         }
         Miss::Requested

@@ -3,7 +3,7 @@
 //! Each element holds the first 16 bytes of its sort key, so a search rarely reads a stored row.
 
 use bumpalo::Bump;
-use livejoin_data::{SortOrder, append_sort_key};
+use livejoin_data::{EncodedValue, Row, SortOrder, append_sort_key};
 use livejoin_sql::plan::SortKey;
 
 use super::Buffers;
@@ -78,6 +78,14 @@ impl SortColumn {
         }
     }
 
+    #[inline]
+    fn append_value_key(&self, output: &mut Vec<u8>, value: EncodedValue<'_>) {
+        match value.is_unreadable() {
+            true => output.push(ERROR_SORT_KEY),
+            false => append_sort_key(output, value.decode(), &self.value.data_type, self.order),
+        }
+    }
+
     #[cold]
     fn append_computed_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
         let arena = Bump::new();
@@ -94,14 +102,25 @@ pub(crate) struct RowOrder(pub Vec<SortColumn>);
 impl RowOrder {
     #[inline]
     pub fn append_sort_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
-        for column @ SortColumn { value, order } in &self.0 {
-            match value.as_column() {
-                Some(location) => match location.read(tuple) {
-                    encoded if encoded.is_unreadable() => output.push(ERROR_SORT_KEY),
-                    encoded => append_sort_key(output, encoded.decode(), &value.data_type, *order),
-                },
+        for column in &self.0 {
+            match column.value.as_column() {
+                Some(location) => column.append_value_key(output, location.read(tuple)),
                 None => column.append_computed_key(output, tuple),
             }
+        }
+    }
+
+    /// Returns whether it sorts only by columns, and by no collation that takes long.
+    pub fn is_plain(&self) -> bool {
+        self.0.iter().all(|column| column.value.as_column().is_some() && column.order.collation.is_c())
+    }
+
+    /// As `append_sort_key`, for the tuple of only `row`. The order must be plain.
+    #[inline]
+    pub fn append_plain_sort_key(&self, output: &mut Vec<u8>, row: Row<'_>) {
+        for column in &self.0 {
+            let location = column.value.as_column().expect("the order is plain");
+            column.append_value_key(output, row.get_encoded(location.column as usize));
         }
     }
 

@@ -83,7 +83,10 @@ impl Lookup {
 
     #[inline]
     pub fn create_demand<'a>(&self, index_number: usize, key: HashedKey<'a>) -> KeyDemand<'a> {
-        KeyDemand { index_number, key, row_count: self.index.requested_rows_max, counted_columns: self.counted_columns }
+        KeyDemand {
+            counted_columns: self.counted_columns,
+            ..KeyDemand::new(index_number, key, self.index.requested_rows_max)
+        }
     }
 
     #[inline]

@@ -1,7 +1,8 @@
 //! Finds the first matches in a range of positions among the keys of several left rows, in steps.
 //!
 //! Most rows of a merge lie beyond its end. So a step only computes a prefix of the sort key for the rows of small keys, and
-//! then tests them in that order until it reaches the end. Other keys are read in the order of the index.
+//! then tests them in that order until it reaches the end. Large keys are read in the order of the index, and so is the part of a
+//! small key that is not in memory, if the end is still beyond its start once all keys have been read.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -11,7 +12,9 @@ use std::slice;
 use smallvec::SmallVec;
 
 use super::{BLOCKED_READS_MAX, JoinedPages};
-use crate::arrangement::{KeyDemand, KeyProbes, Miss, PositionRange, RangeRead, ReadOutcome, SortPosition};
+use crate::arrangement::{
+    KeyDemand, KeyProbes, MergeDemand, Miss, PositionRange, RangeRead, ReadOutcome, SortPosition,
+};
 use crate::collections::{BATCH_LENGTH, Slot};
 use crate::hash::HashedKey;
 use crate::operator::Context;
@@ -19,6 +22,9 @@ use crate::operator::scan::ScanInput;
 use crate::operator::scan::page::compute_point;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
+
+/// A merge expects its filter to accept two of this many rows. Tests expect too few, so that it needs the dropped rows.
+const ROWS_PER_TWO_MATCHES: usize = if cfg!(test) { 1 } else { 3 };
 
 /// A right row, and the left rows that it matches.
 pub(super) struct Candidate {
@@ -39,11 +45,17 @@ struct KeyProgress {
     row_count: usize,
 }
 
+#[derive(Clone, Copy)]
+struct CollectedKey {
+    left_slot: Slot,
+    /// An index into `Merge::remainders`, if only a part of the key is in memory.
+    remainder_index: Option<u32>,
+}
+
 /// The rows of the small keys of one step.
 #[derive(Default)]
 struct UnsortedRows {
-    /// With their left rows.
-    rows: Vec<(StoredRow, Slot)>,
+    rows: Vec<(StoredRow, CollectedKey)>,
     /// A prefix of the position of each row in the high bits, and its index in the low ones.
     prefixes: Vec<Reverse<u128>>,
 }
@@ -56,6 +68,8 @@ pub(super) struct Merge {
     reads: VecDeque<KeyRead>,
     /// The number of first reads that were waiting for rows at the end of the last step.
     blocked_count: usize,
+    /// The left rows of the small keys that were read only up to some position, with that position.
+    remainders: Vec<(Slot, SortPosition)>,
     start: SortPosition,
     /// The length of the first request for each key.
     row_count: usize,
@@ -78,8 +92,19 @@ impl Merge {
         row_count: usize,
     ) -> Self {
         let reads = slots.into_iter().map(|left_slot| KeyRead { left_slot, progress: None }).collect();
-        let candidates = BTreeMap::new();
-        Self { binding, reads, blocked_count: 0, start, row_count, candidates, end, match_count: 0, match_count_max }
+        let (remainders, candidates) = Default::default();
+        Self {
+            binding,
+            reads,
+            blocked_count: 0,
+            remainders,
+            start,
+            row_count,
+            candidates,
+            end,
+            match_count: 0,
+            match_count_max,
+        }
     }
 
     pub fn get_end(&self) -> Option<&SortPosition> {
@@ -126,6 +151,14 @@ impl Merge {
         self.blocked_count += blocked_reads.len();
         blocked_reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
         *fuel = fuel.saturating_sub(self.add_unsorted_rows(unsorted_rows, pages, context));
+        if self.reads.is_empty() {
+            for (left_slot, start) in std::mem::take(&mut self.remainders) {
+                if !self.is_beyond_end(&start) {
+                    let progress = Some(Box::new(KeyProgress { start, row_count: self.row_count }));
+                    self.reads.push_back(KeyRead { left_slot, progress });
+                }
+            }
+        }
         self.reads.is_empty()
     }
 
@@ -157,13 +190,15 @@ impl Merge {
         let key = HashedKey { bytes: &key, hash: pages.left_states[left_slot as usize].key_hash };
         let (start, row_count) =
             read.progress.as_ref().map_or((&self.start, self.row_count), |it| (&it.start, it.row_count));
-        let demand = definition.create_demand(pages.index_number, key, row_count);
-        let has_all_rows = input.arrangement.require_position(demand, start, hasher)?.end.is_none();
-        if has_all_rows
-            && read.progress.is_none()
-            && input.arrangement.is_key_small(pages.index_number, key.hash as u32)
-        {
-            *fuel = fuel.saturating_sub(self.collect_rows(demand, left_slot, unsorted_rows, pages, input, context));
+        let kept_row_count = self.match_count_max.saturating_mul(ROWS_PER_TWO_MATCHES).div_ceil(2).max(1);
+        let merge = Some(MergeDemand { binding: self.binding, kept_row_count });
+        let demand = KeyDemand { merge, ..definition.create_demand(pages.index_number, key, row_count) };
+        let filled_end = input.arrangement.require_position(demand, start, hasher)?.end;
+        if read.progress.is_none() && input.arrangement.is_key_small(pages.index_number, key.hash as u32) {
+            let remainder_index = filled_end.is_some().then_some(self.remainders.len() as u32);
+            self.remainders.extend(filled_end.map(|end| (left_slot, end)));
+            let collected_key = CollectedKey { left_slot, remainder_index };
+            *fuel = fuel.saturating_sub(self.collect_rows(demand, collected_key, unsorted_rows, pages, input, context));
             return Ok(true);
         }
         let create_progress = || Box::new(KeyProgress { start: self.start.clone(), row_count });
@@ -190,7 +225,7 @@ impl Merge {
     fn collect_rows(
         &self,
         KeyDemand { index_number, key, .. }: KeyDemand<'_>,
-        left_slot: Slot,
+        collected_key: CollectedKey,
         UnsortedRows { rows, prefixes }: &mut UnsortedRows,
         pages: &JoinedPages,
         input: &mut ScanInput<'_>,
@@ -205,7 +240,7 @@ impl Merge {
                 index.get_order().append_sort_key(buffer, slice::from_ref(&source));
                 // The zeros in place of the row id make the prefix a lower bound.
                 prefixes.push(Reverse(compute_point(buffer) & !INDEX_MASK | rows.len() as u128));
-                rows.extend(source.map(|row| (row, left_slot)));
+                rows.extend(source.map(|row| (row, collected_key)));
             }
         });
         row_count
@@ -222,9 +257,11 @@ impl Merge {
         while let Some(Reverse(prefix)) = prefixes.pop()
             && self.end.as_ref().is_none_or(|end| prefix & !INDEX_MASK <= compute_point(end))
         {
-            let (row, left_slot) = &unsorted_rows.rows[(prefix & INDEX_MASK) as usize];
+            let (row, CollectedKey { left_slot, remainder_index }) =
+                &unsorted_rows.rows[(prefix & INDEX_MASK) as usize];
             let position = definition.index.compute_position(row, context.hasher, &mut context.buffers.bytes);
-            if position >= self.start && !self.is_beyond_end(&position) {
+            let is_filled = remainder_index.is_none_or(|index| position < self.remainders[index as usize].1);
+            if is_filled && position >= self.start && !self.is_beyond_end(&position) {
                 work += definition.estimate_work(self.binding, row, context);
                 if definition.filter_row(self.binding, row, context).is_some() {
                     self.add_match(position, row, *left_slot);
