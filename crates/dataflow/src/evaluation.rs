@@ -31,7 +31,7 @@ impl Evaluation {
 
     /// Returns the new reads of its past inputs. They must be answered with the rows at its position.
     pub fn take_read_requests(&self) -> Vec<ReadRequest> {
-        self.residency.requests.take()
+        self.residency.requests.take().into()
     }
 
     /// Returns `None` once it has ended.

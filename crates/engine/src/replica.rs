@@ -421,9 +421,11 @@ impl EngineReplica {
 
     /// Runs the plans whose inputs are complete, for about `row_count` rows. Returns whether work remains.
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways, row_count: usize, now: Instant) -> bool {
-        let Self { dataflow, backlog, views, cost_meter, metrics, newest_fork, .. } = self;
+        let Self { dataflow, backlog, bases, views, cost_meter, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
-        let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
+        let frontiers = &backlog.get_applied_frontiers(reader);
+        let start_read = &mut |request| bases.as_mut()?.start_read(request, now);
+        let has_work = dataflow.step_with_reads(frontiers, row_count, start_read, &mut |id, event| match event {
             ViewEvent::Hydrated { version } => views.record_hydration(id, version),
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Skipped { previous, version } => {

@@ -151,6 +151,19 @@ impl ReadQueue {
         None
     }
 
+    /// Returns the answer to `read` if the blocks of its `layers` are cached, and otherwise queues it.
+    pub fn try_read_cached(&mut self, read: Read, layers: Layers, jobs: &Jobs) -> Option<CompletedRead> {
+        // A miss submits a request to the disk, so the limit on the jobs applies.
+        let may_start = (read.request.is_urgent || self.running_job_count < RUNNING_JOBS_TARGET)
+            && layers.iter().all(|layer| layer.is_readable(&read.request.index, &jobs.shared.config));
+        let (seek, fuel) = (Seek { read, layers }, Cell::new(READ_FUEL_MAX));
+        match may_start.then(|| seek.read_rows(jobs.create_nonblocking_context(&fuel))) {
+            Some(result @ Ok(_)) => return Some(seek.attach_result(result, &jobs.shared)),
+            Some(Err(_)) | None => self.push_read(seek.read),
+        }
+        None
+    }
+
     /// Submits the reads of `round` that need a job.
     pub fn finish_round(&mut self, ReadRound { mut seeks, .. }: ReadRound, jobs: &Jobs) {
         // Reads of one run become neighbors, so that one thread waits for its blocks.

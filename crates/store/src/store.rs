@@ -239,6 +239,25 @@ impl Store {
         self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
     }
 
+    /// Returns `request` with its answer if that needs no waiting, and otherwise acts as `read`.
+    pub fn try_read_cached(&mut self, request: ReadRequest) -> Option<(ReadRequest, ReadResponse)> {
+        let (input, load_id) = (request.input, self.find_load_id(request.input));
+        let Some(layers) = self.catalog.find_layers(input).cloned() else {
+            self.read(request);
+            return None;
+        };
+        if layers.is_empty() {
+            let response = ReadResponse::create_empty(&request);
+            return Some((request, response));
+        }
+        let CompletedRead { read, layers, result } =
+            self.reads.try_read_cached(Read { load_id, request, base: None }, layers, &self.jobs)?;
+        if find_compaction_start(&layers).is_some() {
+            self.runnable_inputs.insert(input);
+        }
+        Some((read.request, result.expect("a failed read is queued")))
+    }
+
     /// Starts only as many reads at a time as have responses of about `bytes_max`, but at least one, and every urgent one.
     pub fn limit_response_bytes(&mut self, bytes_max: usize) {
         self.reads.running_read_count_max = Some((bytes_max / RESPONSE_BYTES_TARGET).max(1));

@@ -1,6 +1,6 @@
 //! The CPU time that the dataflow takes to open and close the views of `examples/boards` on stored inputs, per query.
 //!
-//! Tabs open in random order, several at a time, and responses arrive in batches. The time of the store and of page
+//! Tabs open in random order, several at a time. The time of the store and of page
 //! faults is excluded.
 //!
 //! Usage: `cargo bench -p livejoin-dataflow --bench first_results [-- TEAM_COUNT [HISTORY_SCALE [QUERY]]]`.
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use livejoin_data::encode_row;
-use livejoin_dataflow::{Dataflow, Limits, PlanId, ViewEvent};
+use livejoin_dataflow::{Dataflow, Limits, PlanId, ReadRequest, ReadResponse, ViewEvent};
 use livejoin_progress::{Frontier, Version};
 use livejoin_sql::{Application, ApplicationSource};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,21 +23,14 @@ use workload::{Tab, Workload};
 #[global_allocator]
 static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
-const UNFINISHED_VIEW_COUNT_MAX: usize = 512;
-const RESPONSES_PER_STEP: usize = 16;
-const STEP_FUEL: usize = 16_384;
+const UNFINISHED_VIEW_COUNT_MAX: usize = 128;
+const STEP_FUEL: usize = 4096;
 
 #[derive(Default)]
-struct Measurement {
-    view_count: usize,
+struct ReadCounts {
     request_count: usize,
     key_count: usize,
-    /// The sum of the checksums of all results.
-    checksum_sum: u64,
-    create_time: Duration,
-    step_time: Duration,
-    fill_time: Duration,
-    snapshot_time: Duration,
+    row_count: usize,
 }
 
 fn add_cpu_time(total: &mut Duration, run: impl FnOnce()) {
@@ -66,77 +59,61 @@ fn list_views(application: &Application, tabs: &[Tab], query_name: Option<&str>)
 #[inline(never)]
 fn measure_views(application: &Arc<Application>, store: &Store, tabs: &[Tab], query_name: Option<&str>) {
     let initial_bytes = livejoin_allocator::get_allocated_bytes();
-    let (mut dataflow, mut measurement) = (create_dataflow(application), Measurement::default());
+    let mut dataflow = create_dataflow(application);
     for input in store.list_inputs() {
         dataflow.finish_load(input, Version::INITIAL, 0);
         dataflow.attach_base(input, false);
     }
     let mut queued_views = list_views(application, tabs, query_name);
-    let (mut requests, mut views, mut read_row_count) = (VecDeque::new(), Vec::new(), 0);
-    let Measurement {
-        view_count,
-        request_count,
-        key_count,
-        checksum_sum,
-        create_time,
-        step_time,
-        fill_time,
-        snapshot_time,
-    } = &mut measurement;
-    while !queued_views.is_empty() || views.len() < *view_count {
-        add_cpu_time(create_time, || {
-            while *view_count - views.len() < UNFINISHED_VIEW_COUNT_MAX
+    let (mut views, mut view_count, mut checksum_sum, mut counts) = (Vec::new(), 0, 0_u64, ReadCounts::default());
+    let [mut open_time, mut store_time, mut close_time] = [Duration::ZERO; 3];
+    let mut read_rows = |request: ReadRequest| {
+        let mut response = ReadResponse::default();
+        add_cpu_time(&mut store_time, || response = store.read_rows(&request, &mut counts.row_count));
+        counts.request_count += 1;
+        counts.key_count += request.starts.len();
+        (request, response)
+    };
+    add_cpu_time(&mut open_time, || {
+        while !queued_views.is_empty() || views.len() < view_count {
+            while view_count - views.len() < UNFINISHED_VIEW_COUNT_MAX
                 && let Some((plan, parameters)) = queued_views.pop_front()
             {
-                *view_count += usize::from(dataflow.find_view(plan, &parameters).is_none());
+                view_count += usize::from(dataflow.find_view(plan, &parameters).is_none());
                 dataflow.create_view(plan, &parameters, &"".into()).unwrap();
             }
-        });
-        let previous_count = views.len();
-        add_cpu_time(step_time, || {
-            dataflow.step(&|_| Frontier::after(Version::INITIAL), STEP_FUEL, &mut |view, event| match event {
+            let previous_count = views.len();
+            let sink = &mut |view, event: ViewEvent<'_>| match event {
                 ViewEvent::Hydrated { .. } => views.push(view),
                 event => panic!("unexpected event {event:?}"),
-            });
-            requests.extend(dataflow.take_read_requests());
-        });
-        add_cpu_time(snapshot_time, || {
+            };
+            let frontiers = &|_| Frontier::after(Version::INITIAL);
+            dataflow.step_with_reads(frontiers, STEP_FUEL, &mut |request| Some(read_rows(request)), sink);
             for &view in &views[previous_count..] {
-                *checksum_sum = checksum_sum.wrapping_add(dataflow.get_result(view).checksum);
+                checksum_sum = checksum_sum.wrapping_add(dataflow.get_result(view).checksum);
             }
-        });
-        let answered_requests = requests.drain(..requests.len().min(RESPONSES_PER_STEP));
-        let reads = Vec::from_iter(answered_requests.map(|it| (store.read_rows(&it, &mut read_row_count), it)));
-        *request_count += reads.len();
-        *key_count += reads.iter().map(|(response, _)| response.iter_ranges().len()).sum::<usize>();
-        add_cpu_time(fill_time, || {
-            reads.into_iter().for_each(|(response, request)| dataflow.complete_read(&request, &response));
-        });
-    }
-    let held_bytes = livejoin_allocator::get_allocated_bytes() - initial_bytes;
-    let (statistics, mut close_time) = (dataflow.get_statistics(), Duration::ZERO);
+            for (request, response) in dataflow.take_read_requests().into_iter().map(&mut read_rows) {
+                dataflow.complete_read(&request, &response);
+            }
+        }
+    });
+    let held_bytes = livejoin_allocator::get_allocated_bytes().saturating_sub(initial_bytes);
+    let held_row_count = dataflow.get_statistics().row_count;
     add_cpu_time(&mut close_time, || {
         views.iter().for_each(|&view| dataflow.drop_view(view));
         while dataflow.step(&|_| Frontier::after(Version::INITIAL), STEP_FUEL, &mut |_, _| {}) {}
         (0..2).for_each(|_| while !dataflow.evict_rows(STEP_FUEL) {});
     });
 
-    let per_view = |count: usize| count as f64 / views.len() as f64;
-    let times = [*create_time, *step_time, *fill_time, *snapshot_time];
-    let [create, step, fill, snapshot] = times.map(|time| per_view(time.as_nanos() as usize) / 1000.0);
+    let [open_us, close_us] = [open_time - store_time, close_time].map(|time| time.as_micros() as usize);
+    let [open_us, close_us, request_count, key_count, read_row_count, held_row_count, held_bytes] =
+        [open_us, close_us, counts.request_count, counts.key_count, counts.row_count, held_row_count, held_bytes]
+            .map(|total| total as f64 / view_count as f64);
     println!(
-        "{:13} {:6} views: open {:6.1} µs (create {create:3.1}, step {step:5.1}, fill {fill:5.1}, snapshot {snapshot:3.1}), \
-         close {:5.1} µs; {:3.1} requests, {:5.1} keys, {:5.1} rows read, {:5.1} rows and {:5.0} B held; checksum {:016x}",
+        "{:13} {view_count:6} views: open {open_us:6.1} µs, close {close_us:5.1} µs; {request_count:3.1} requests, \
+         {key_count:5.1} keys, {read_row_count:5.1} rows read, {held_row_count:5.1} rows and {held_bytes:5.0} B held; \
+         checksum {checksum_sum:016x}",
         query_name.unwrap_or("all"),
-        views.len(),
-        create + step + fill + snapshot,
-        per_view(close_time.as_nanos() as usize) / 1000.0,
-        per_view(*request_count),
-        per_view(*key_count),
-        per_view(read_row_count),
-        per_view(statistics.row_count),
-        per_view(held_bytes),
-        checksum_sum,
     );
 }
 

@@ -52,18 +52,19 @@ pub(super) struct Fill<'a, 'shared> {
 
 impl Arrangement {
     /// Adds the rows of the base that `request` asked for. Ignores them if the base has been replaced since.
+    /// Returns the number of rows that it has passed to memory.
     pub fn fill_range(
         &mut self,
         request: &ReadRequest,
         response: &ReadResponse,
         hasher: &KeyedHasher,
         shared_rows: &mut SharedRows<'_>,
-    ) {
+    ) -> usize {
         let index_number = request.index_number;
         let mut ranges = self.accept_response(request, response, hasher);
         let Some(index) = self.indexes.get_mut(index_number).and_then(Option::as_mut).filter(|_| !ranges.is_empty())
         else {
-            return;
+            return 0;
         };
         truncate_ranges(request, &mut ranges);
         let mut rows = Vec::with_capacity(response.rows.len() / size_of::<BaseRow<'_>>());
@@ -101,6 +102,7 @@ impl Arrangement {
                 filled_keys.insert_range(key_hash, PositionRange { start: SortPosition::from_slice(start), end });
             }
         }
+        rows.len()
     }
 
     /// Ends all starts of `request`, and returns the answers that are to be filled.

@@ -185,7 +185,7 @@ impl Arrangement {
         let instance = residency.shared.running_instance.get();
         if open_index.is_none() {
             let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
-            requests.push(ReadRequest {
+            requests.push_back(ReadRequest {
                 input: residency.input,
                 index: StoredIndex { definition: index.definition.clone(), hasher: *hasher },
                 starts: Vec::new(),

@@ -44,7 +44,7 @@ const UNMERGED_PART_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub(crate) struct SharedResidency {
     /// The requests that the caller has not taken yet.
-    pub requests: RefCell<Vec<ReadRequest>>,
+    pub requests: RefCell<VecDeque<ReadRequest>>,
     /// Set while a circuit runs a hydration.
     pub is_hydrating: Cell<bool>,
     /// The instance that has started a run most recently.
@@ -61,6 +61,13 @@ pub(crate) struct SharedResidency {
     pub unmerged_bytes: Cell<usize>,
     /// The inputs whose unmerged changes have started since the caller last took this list.
     pub newly_unmerged_inputs: RefCell<Vec<InputId>>,
+}
+
+impl SharedResidency {
+    #[inline]
+    pub fn take_first_request(&self) -> Option<ReadRequest> {
+        self.requests.borrow_mut().pop_front()
+    }
 }
 
 pub(crate) struct Residency {

@@ -7,11 +7,12 @@ use livejoin_progress::{Frontiers, Version};
 
 use super::Dataflow;
 use crate::collections::{BATCH_LENGTH, Slot};
+use crate::immediate_reads::{ImmediateReads, ReadTotals};
 use crate::instance::{Instance, Outcome, Runner, Sink, TenantView};
 use crate::interleave::{InstanceGroup, start_records};
 use crate::lanes::find_expensive_tenant;
 use crate::scheduler::Class;
-use crate::{Tenant, ViewEvent, ViewId};
+use crate::{StartRead, Tenant, ViewEvent, ViewId};
 
 /// The fuel that an instance may use before the next one runs.
 const QUANTUM: usize = 2048;
@@ -32,7 +33,33 @@ impl Dataflow {
     pub fn step(
         &mut self,
         frontiers: &impl Frontiers<InputId>,
+        fuel: usize,
+        sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
+    ) -> bool {
+        self.run_instances(frontiers, fuel, &mut None, sink)
+    }
+
+    /// As `step`, and passes its requests to `start_read` as long as it has fuel. An answered one uses the fuel of its rows.
+    pub fn step_with_reads(
+        &mut self,
+        frontiers: &impl Frontiers<InputId>,
+        fuel: usize,
+        start_read: &mut StartRead<'_>,
+        sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
+    ) -> bool {
+        let mut earlier_requests = self.resources.shared_residency.requests.take();
+        let has_work = self.run_instances(frontiers, fuel, &mut Some(start_read), sink);
+        let mut requests = self.resources.shared_residency.requests.borrow_mut();
+        earlier_requests.append(&mut requests);
+        *requests = earlier_requests;
+        has_work
+    }
+
+    fn run_instances(
+        &mut self,
+        frontiers: &impl Frontiers<InputId>,
         mut fuel: usize,
+        start_read: &mut Option<&mut StartRead<'_>>,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> bool {
         self.inputs.apply_staged_changes(&mut self.resources);
@@ -43,19 +70,19 @@ impl Dataflow {
         // One turn is reserved, so that woken instances cannot starve the others.
         let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
         let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR).min(self.standby_fuel_max);
-        let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, sink);
+        let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, start_read, sink);
         let mut standby_fuel = standby_fuel_max.min(fuel);
         fuel = fuel.max(reserved_fuel);
         while fuel > 0
             && let Some((turn, instance)) = self.scheduler.start_turn()
         {
             let is_paused = self.paused_instance == Some(instance);
-            let work = if is_paused { 0 } else { self.run_instance(instance, frontiers, fuel, sink) };
+            let work = if is_paused { 0 } else { self.run_instance(instance, frontiers, fuel, start_read, sink) };
             self.scheduler.finish_turn(turn, work);
             has_paused_work |= is_paused;
             fuel = fuel.saturating_sub(work);
         }
-        has_paused_work |= self.run_woken_instances(Class::Standby, frontiers, &mut standby_fuel, sink);
+        has_paused_work |= self.run_woken_instances(Class::Standby, frontiers, &mut standby_fuel, start_read, sink);
         if let Some(instance) = self.paused_instance.filter(|_| has_paused_work) {
             self.scheduler.set_ready(instance);
         }
@@ -107,6 +134,7 @@ impl Dataflow {
         class: Class,
         frontiers: &impl Frontiers<InputId>,
         fuel: &mut usize,
+        start_read: &mut Option<&mut StartRead<'_>>,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> bool {
         let mut has_paused_work = false;
@@ -116,7 +144,7 @@ impl Dataflow {
                 if self.paused_instance == Some(instance) {
                     has_paused_work = true;
                 } else {
-                    *fuel = fuel.saturating_sub(self.run_instance(instance, frontiers, *fuel, sink));
+                    *fuel = fuel.saturating_sub(self.run_instance(instance, frontiers, *fuel, start_read, sink));
                 }
             }
         }
@@ -132,12 +160,13 @@ impl Dataflow {
         instance_count
     }
 
-    /// Runs an instance for at most one quantum of `fuel`. Returns its work, which may exceed that.
+    /// Runs an instance for at most one quantum of `fuel`. Returns its work and that of its reads, which may exceed that.
     fn run_instance(
         &mut self,
         slot: Slot,
         frontiers: &impl Frontiers<InputId>,
         fuel: usize,
+        start_read: &mut Option<&mut StartRead<'_>>,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> usize {
         let Instance { views, usage, .. } = &self.instances[slot as usize];
@@ -151,7 +180,9 @@ impl Dataflow {
         let held_row_count = instance.circuit.bindings.get_total_row_count();
         self.resources.shared_residency.running_instance.set(slot);
         let mut last_view = None;
+        let mut reads = ImmediateReads::new(start_read.as_deref_mut(), &self.inputs, fuel);
         let mut runner = Runner {
+            start_reads: &mut |resources| reads.start_reads(resources),
             resources: &mut self.resources,
             consolidator: &mut self.consolidator,
             fuel: granted_fuel,
@@ -167,6 +198,9 @@ impl Dataflow {
             if is_evaluation { instance.run_evaluation(&mut runner) } else { instance.run(&mut runner, frontiers) };
         let row_count = instance.circuit.program.processed_row_count.get() - previous_row_count;
         let work = (granted_fuel - runner.fuel).max(row_count as usize);
+        let ReadTotals { work: read_work, added_bytes, awaited_arrangements } = reads.totals;
+        instance.usage.read_bytes += added_bytes;
+        awaited_arrangements.into_iter().for_each(|arrangement| self.wake_waiting_instances(arrangement));
         self.sample_work(slot as usize, last_view, work);
         self.update_class(slot);
         let instance = &mut self.instances[slot as usize];
@@ -200,7 +234,7 @@ impl Dataflow {
         if !is_evaluation {
             self.update_hydration(slot, Some(held_row_count));
         }
-        work
+        work + read_work
     }
 
     pub(super) fn requeue_instance(&mut self, slot: Slot) {

@@ -27,7 +27,7 @@ impl Dataflow {
 
     /// Returns the reads that steps and rewinds have requested since the last call.
     pub fn take_read_requests(&mut self) -> Vec<ReadRequest> {
-        self.resources.shared_residency.requests.take()
+        self.resources.shared_residency.requests.take().into()
     }
 
     /// Answers a request, in any order. The answer to one from before a reload or a `finish_merge` is ignored.

@@ -48,6 +48,8 @@ pub(crate) struct Runner<'a, 'sink> {
     /// The work that is left in the turn.
     pub fuel: usize,
     pub sink: &'a mut Sink<'sink>,
+    /// Starts the reads that the circuit has requested, and returns whether it has filled any.
+    pub start_reads: &'a mut dyn FnMut(&mut Resources) -> bool,
 }
 
 /// Why [`Instance::run`] returned.
@@ -532,7 +534,9 @@ fn advance_circuit(
         }
         let work = target.circuit.advance(runner.resources);
         runner.fuel = runner.fuel.saturating_sub(work.max(1));
-        if work == 0 && target.circuit.is_awaiting_rows(runner.resources) {
+        if (runner.start_reads)(runner.resources) {
+            is_awaiting_rows = false;
+        } else if work == 0 && target.circuit.is_awaiting_rows(runner.resources) {
             // The second time, a step waits that was not suspended.
             if !(is_delaying || is_batch) || std::mem::replace(&mut is_awaiting_rows, true) {
                 return Err(Outcome::AwaitingRows);

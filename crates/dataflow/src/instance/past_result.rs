@@ -37,8 +37,8 @@ impl Instance {
                 failure = Some(error);
             }
         };
-        let Runner { resources, consolidator, fuel, .. } = runner;
-        let mut silent_runner = Runner { resources, consolidator, fuel: *fuel, sink };
+        let Runner { resources, consolidator, fuel, start_reads, .. } = runner;
+        let mut silent_runner = Runner { resources, consolidator, fuel: *fuel, sink, start_reads };
         let task = Task { kind: TaskKind::Hydration, version: Version::INITIAL, gap_start: None };
         let outcome = self.continue_task(task, &mut silent_runner, |_| false);
         *fuel = silent_runner.fuel;

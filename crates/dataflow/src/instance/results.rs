@@ -37,7 +37,7 @@ impl ResultWriter {
     /// Returns whether all results are at the task's version. The circuit must have no work left.
     #[inline]
     pub fn write_results(&mut self, target: &mut ResultTarget<'_>, runner: &mut Runner<'_, '_>) -> bool {
-        let Runner { resources, consolidator, fuel, sink } = runner;
+        let Runner { resources, consolidator, fuel, sink, .. } = runner;
         if let Some(mut output) = self.suspended_output.take() {
             if !self.update_results(target, resources, &mut output, fuel, *sink) {
                 self.suspended_output = Some(output);

@@ -254,7 +254,8 @@ impl Fixture {
 
     pub fn step(&mut self, fuel: usize) -> bool {
         let frontiers = create_frontiers(&self.delivered_records);
-        let has_work = self.dataflow.step(&frontiers, fuel, &mut |view, event| match event {
+        let reads_in_step = self.store.immediate_answer_count > 0;
+        let sink = &mut |view, event: ViewEvent<'_>| match event {
             ViewEvent::Hydrated { version } => {
                 assert!(self.subscriptions.get_mut(&view).unwrap().hydration_version.replace(version).is_none());
             }
@@ -283,7 +284,13 @@ impl Fixture {
                 self.subscriptions.remove(&view).unwrap();
                 self.invalidated_views.push(view);
             }
-        });
+        };
+        let has_work = match reads_in_step {
+            true => {
+                self.dataflow.step_with_reads(&frontiers, fuel, &mut |request| self.store.start_read(request), sink)
+            }
+            false => self.dataflow.step(&frontiers, fuel, sink),
+        };
         drop(frontiers);
         self.check_views();
         has_work

@@ -145,6 +145,7 @@ fn perform_storage_action(fixture: &mut Fixture, rng: &mut StdRng) {
         10..12 => store.start_merge(input, dataflow),
         12..14 => store.finish_merge(input, dataflow),
         14..18 => _ = dataflow.evict_rows(*[3, 30, 300].choose(rng).unwrap()),
+        18 => store.immediate_answer_count = *[1, 3, 10].choose(rng).unwrap(),
         _ => {}
     }
 }

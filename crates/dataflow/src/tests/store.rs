@@ -15,6 +15,8 @@ pub struct Store {
     /// Computed when they were requested, so that a merge can overtake them.
     pub responses: Vec<(ReadRequest, ReadResponse)>,
     pub read_row_count: usize,
+    /// The number of next requests of steps that it answers within the step.
+    pub immediate_answer_count: usize,
 }
 
 impl Store {
@@ -29,6 +31,16 @@ impl Store {
             let response = self.read_rows(&request);
             self.responses.push((request, response));
         }
+    }
+
+    pub fn start_read(&mut self, request: ReadRequest) -> Option<(ReadRequest, ReadResponse)> {
+        let response = self.read_rows(&request);
+        if self.immediate_answer_count == 0 {
+            self.responses.push((request, response));
+            return None;
+        }
+        self.immediate_answer_count -= 1;
+        Some((request, response))
     }
 
     /// Returns whether there was any request.

@@ -133,6 +133,11 @@ struct InputState {
 }
 
 impl InputState {
+    /// A request of an unreadable input is dropped, since the end of its merge makes the dataflow repeat it.
+    fn is_readable(&self) -> bool {
+        !matches!(self.base, BaseState::Merging { is_readable: false, .. })
+    }
+
     fn new(base: BaseState) -> Self {
         Self { base, mode: InputMode::Passive(None), is_paused: false, journal_version: None }
     }
@@ -508,14 +513,28 @@ impl Bases {
         inputs
     }
 
+    /// Returns a request of a running step with its answer, or else leaves it to `exchange_reads`.
+    pub fn start_read(&mut self, request: ReadRequest, now: Instant) -> Option<(ReadRequest, ReadResponse)> {
+        let input = request.input;
+        let is_readable = self.states.get(&input)?.is_readable();
+        let answer = is_readable.then(|| self.store.try_read_cached(request)).flatten();
+        if answer.is_none() {
+            self.count_pending_read(input, now);
+        }
+        answer
+    }
+
+    fn count_pending_read(&mut self, input: InputId, now: Instant) {
+        self.pending_reads.entry(input).or_insert(PendingReads { count: 0, since: now }).count += 1;
+    }
+
     /// Passes the dataflow's requests to the store, and some of the store's answers to the dataflow. Must be repeated
     /// until it returns no event.
     pub fn exchange_reads(&mut self, dataflow: &mut Dataflow, now: Instant) -> Vec<BaseEvent> {
         for request in dataflow.take_read_requests() {
-            let Some(state) = self.states.get(&request.input) else { continue };
-            self.pending_reads.entry(request.input).or_insert(PendingReads { count: 0, since: now }).count += 1;
-            // The end of a merge makes the dataflow repeat its requests.
-            if !matches!(state.base, BaseState::Merging { is_readable: false, .. }) {
+            let Some(is_readable) = self.states.get(&request.input).map(InputState::is_readable) else { continue };
+            self.count_pending_read(request.input, now);
+            if is_readable {
                 self.store.read(request);
             }
         }
