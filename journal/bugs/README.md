@@ -481,6 +481,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |
 | N942 | **open** | [a bulk load of compressible rows with a few updates still waits for scans](N942-compressible-rows-are-scanned.md) |
 | N943 | **open** | [one of three equal log disks fills while its peers compact](N943-one-server-misses-its-merge.md) |
+| N1410 | fixed | [a view kept the old version of a row whose unreadable value became readable](N1410-row-changes-between-two-scans.md) |
 | E1 | fixed | [`now()` was NULL after a rewind](E1-null-time.md) |
 | E7 | fixed | [an omitted computed default was stored as NULL](E7-omitted-default.md) |
 | E10 | fixed | [a clock that was once far ahead kept `now()` there](E10-clock-from-the-future.md) |

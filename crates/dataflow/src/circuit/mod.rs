@@ -32,7 +32,7 @@ use crate::eviction::{KeyId, KeyUse};
 use crate::hash::KeyedHasher;
 use crate::operator::delta_join::{DeltaJoin, LookupIndex};
 use crate::operator::join::Join;
-use crate::operator::scan::{Scan, ScanInput};
+use crate::operator::scan::{RowShare, Scan, ScanInput};
 use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
 use crate::program::{Program, StepId, StepKind};
 use crate::tuple::RowChange;
@@ -401,8 +401,14 @@ impl Circuit {
                     let updates = batch.clone().map(|cursor| arrangement.history.get_update(cursor));
                     match step.kind {
                         StepKind::Scan(scan) => {
-                            let scan = &mut self.scans[scan];
-                            updates.for_each(|update| work += scan.apply_update(update, context));
+                            let (scan, later_scans) = self.scans[scan..].split_first_mut().expect("the scan exists");
+                            match scan.get_share() {
+                                RowShare::All => updates.for_each(|update| work += scan.apply_update(update, context)),
+                                RowShare::Bounded => updates.for_each(|update| {
+                                    work += scan.apply_shared_update(&mut later_scans[0], update, context);
+                                }),
+                                RowShare::Failed => {}
+                            }
                             self.restarts.scanned_change_count += output.len() - previous_length;
                             queue.may_have_deferred_output = scan.has_reads();
                         }

@@ -13,7 +13,9 @@ use super::shared_orders::compile_sort_column;
 use super::{InputKind, StepKind};
 use crate::Limits;
 use crate::arrangement::{IndexDefinition, IndexKey};
-use crate::operator::scan::{PageDefinition, RangeCondition, ScanDefinition, find_gate, list_bounded_operands};
+use crate::operator::scan::{
+    PageDefinition, RangeCondition, RowShare, ScanDefinition, find_gate, list_bounded_operands,
+};
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
 use crate::tuple::Scalar;
 
@@ -112,9 +114,11 @@ impl<'a> Compiler<'a> {
                 range_condition: None,
                 read_conditions: Vec::new(),
                 page: None,
+                share: RowShare::Failed,
                 ..definition.clone()
             });
             definition.filter = restrict_filter(Scalar::new_not(has_failed_bound));
+            definition.share = RowShare::Bounded;
         }
         definition.error_column_count = has_error_row.then(|| self.get_table(scan).columns.len());
         self.add_scan_step(&mut relation, definition);
@@ -198,6 +202,7 @@ impl<'a> Compiler<'a> {
             filter,
             filters_unreadable_values,
             is_unbounded: false,
+            share: RowShare::All,
             error_column_count: None,
             read_conditions: range.iter().flat_map(|range| &range.conditions).map(|it| row.resolve(it)).collect(),
             page,

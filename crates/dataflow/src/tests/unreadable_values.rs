@@ -3,9 +3,9 @@
 use livejoin_data::{Bump, Datum, Schema, build_unreadable, encode_row};
 use livejoin_progress::{Frontier, Version};
 
-use super::fixture::compile_application;
+use super::fixture::{Fixture, compile_application, permit_unreadable_values};
 use super::pages::Project;
-use crate::ViewEvent;
+use crate::{Limits, ViewEvent};
 
 /// Further tables, and a condition that restricts the comment `c` to the authors whom `:manager` manages.
 const TENANT_CONDITIONS: &[(&str, &str)] = &[
@@ -102,4 +102,24 @@ fn ignore_an_order_on_an_unreadable_row_that_a_later_join_excludes() {
     let template = "SELECT c.id FROM comments c $tables WHERE c.issue_id = 1 AND $tenant ORDER BY c.body LIMIT 5";
     let is_ignored = list_wrong_statements(&[template]).is_empty();
     assert!(is_ignored, "X1: an order on an unreadable value fails a view whose join excludes its row");
+}
+
+/// The row matches by its title, so its priority does not fail the view. It has another scan while that is unreadable.
+#[test]
+fn update_a_row_whose_bounded_value_becomes_readable_or_unreadable() {
+    let sql = "-- name: main\nSELECT id, status FROM issues WHERE team_id = :team AND (title > :title OR (:title IS NULL AND priority = 1))";
+    for suffix in [" ORDER BY title, id LIMIT 3", ""] {
+        let application = permit_unreadable_values(&compile_application(&format!("{sql}{suffix};")));
+        let mut fixture = Fixture::new(application, Limits::default());
+        fixture.commit("put issues 1 1 1 1 open ? b");
+        let view = fixture.subscribe("main", "team=1 title=a");
+        for (statements, expected) in [
+            ("put issues 1 1 1 1 done 1 b", "1 done"),
+            ("put issues 1 1 1 1 open ? b", "1 open"),
+            ("put issues 1 1 1 1 done 1 b; put issues 1 1 1 1 closed ? c", "1 closed"),
+        ] {
+            fixture.commit(statements);
+            assert_eq!(fixture.format_result(view), expected);
+        }
+    }
 }

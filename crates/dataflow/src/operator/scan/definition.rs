@@ -42,6 +42,7 @@ pub(crate) struct ScanDefinition {
     pub filters_unreadable_values: bool,
     /// Whether the sort key of a page can fail where `filter` bounds it. The read then starts at the first row.
     pub is_unbounded: bool,
+    pub share: RowShare,
     /// If set, a key that fails yields one row with this many error values. Otherwise it yields none.
     pub error_column_count: Option<usize>,
     /// See [`find_gate`].
@@ -53,6 +54,16 @@ pub(crate) struct ScanDefinition {
     pub page: Option<PageDefinition>,
     /// Whether its rows count toward the limit on intermediate rows. False if no later operator stores them.
     pub are_rows_counted: bool,
+}
+
+/// Which rows of its table a scan emits. Those in which a bounded value fails have a scan of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RowShare {
+    All,
+    /// The next scan emits the failed rows, to the same consumer.
+    Bounded,
+    /// It receives its updates together with the previous scan.
+    Failed,
 }
 
 /// Limits a scan to the first rows in the order of its index.

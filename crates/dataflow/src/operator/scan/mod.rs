@@ -28,7 +28,7 @@ use std::rc::Rc;
 
 use self::bounds::PositionBounds;
 use self::definition::Key;
-pub(crate) use self::definition::{PageDefinition, PageTarget, ScanDefinition, find_gate};
+pub(crate) use self::definition::{PageDefinition, PageTarget, RowShare, ScanDefinition, find_gate};
 use self::joined::JoinedPages;
 use self::page::add_slack;
 use self::pages::Pages;
@@ -115,6 +115,11 @@ impl Scan {
     #[inline]
     pub fn get_input(&self) -> usize {
         self.definition.input
+    }
+
+    #[inline]
+    pub fn get_share(&self) -> RowShare {
+        self.definition.share
     }
 
     #[inline]
@@ -299,6 +304,14 @@ impl Scan {
         let mut work = self.pages.as_mut().map_or(0, |pages| pages.apply_update(&self.definition, update, context));
         update.visit_changes(|_, _| is_same_route, |row, old, new| work += self.route_change(row, old, new, context));
         work
+    }
+
+    /// As `apply_update`, for this scan and for that of its `failed_rows`. A row has the same id in both, so the one that has
+    /// its old version must retract that before the other inserts the new one.
+    pub fn apply_shared_update(&mut self, failed_rows: &mut Self, update: &Update, context: &mut Context<'_>) -> usize {
+        let has_failed = update.old.as_ref().is_some_and(|old| failed_rows.definition.index.contains_row(old));
+        let scans = if has_failed { [failed_rows, self] } else { [self, failed_rows] };
+        scans.into_iter().map(|scan| scan.apply_update(update, context)).sum()
     }
 
     /// Continues the queued reads, and subtracts the work from `fuel`.
