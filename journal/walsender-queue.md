@@ -69,3 +69,5 @@ Going further needs several slots, each of which would still read all WAL, or an
 - While the walsender is behind, commits are read up to 13 ms later with the smallest buffer, and 52 ms with the largest.
 - Within 8 ms of the server, the replication connection carries at most one buffer per round trip, which is at least 64 to 128 MB/s. That includes its share of a snapshot.
 - If the source stops reading while single messages fill the fixed buffer, the kernel can drop one, which costs a retransmission timeout. So on a network, a stream that keeps up now pauses for 3 ms instead of 10.
+  In one pair of live runs of 15 s, at 6,000 commits/s on four contended cores, the kernel compacted the buffer 662 times instead of 8, and dropped one segment instead of none. A delivery took 30 ms at the median instead of 28,
+  and 109 ms at p99 instead of 160. That has not been repeated on an idle machine, or with a real network card.
