@@ -161,6 +161,9 @@ pub(crate) fn append_varint(output: &mut Vec<u8>, value: usize) {
 pub(crate) fn take_varint(input: &mut &[u8]) -> Option<usize> {
     let (value, length) = match *input.first()? {
         byte @ 0..0x80 => (byte.into(), 1),
+        byte if input.get(1).is_some_and(|&next| next < 0x80) => {
+            (usize::from(byte & 0x7f) | usize::from(input[1]) << 7, 2)
+        }
         _ => usize::decode_var(input)?,
     };
     *input = &input[length..];

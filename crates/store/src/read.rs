@@ -36,6 +36,8 @@ const STARTED_READS_MAX: usize = 512;
 pub(crate) const RESPONSE_BYTES_TARGET: usize = 128 << 10;
 /// Decides how many leaves of a large key one system call reads.
 const EXPECTED_ENTRY_BYTES: u64 = 256;
+/// Saves most of the reallocations of a response.
+const EXPECTED_KEY_BYTES: usize = 768;
 /// The fuel after which a poll starts no further read. One unit is about 40 ns, the time to copy one entry.
 const POLL_FUEL_TARGET: usize = 4096;
 /// A read that needs more continues in a job.
@@ -231,6 +233,7 @@ impl Seek {
         ranges.sort_unstable_by_key(|(range, start_index)| (&entry_keys[range.clone()], *start_index));
         let key_starts: Vec<_> = ranges.iter().map(|(range, _)| KeyStart::new(&entry_keys[range.clone()])).collect();
         let mut response = ReadResponse::default();
+        response.rows.reserve((starts.len() * EXPECTED_KEY_BYTES).min(RESPONSE_BYTES_TARGET));
         let mut cursor = self.create_cursor(context)?;
         for (number, (_, start_index)) in ranges.iter().enumerate() {
             context.consume_fuel(SEEK_FUEL * self.layers.len())?;
