@@ -3,10 +3,14 @@
 //! An entry is `varint(key length) varint(value length) key value`. A block on disk is a zero byte and the entries.
 //! Protocol version 12 also wrote `varint(length of the entries)` and the entries in LZ4's block format.
 
+use std::borrow::Cow;
+
 use integer_encoding::VarInt;
 
 /// LZ4 cannot expand its input by more.
 const COMPRESSION_RATIO_MAX: usize = 255;
+/// The typical size of an entry of an inner block, with a short key.
+const INNER_ENTRY_BYTES: usize = 40;
 
 #[derive(Clone, Copy)]
 pub(crate) struct EntrySpan {
@@ -57,25 +61,31 @@ impl EntrySpan {
 }
 
 /// Returns the entries of a block on disk.
-pub(crate) fn decompress_entries(mut encoded: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn decompress_entries(mut encoded: &[u8]) -> Option<Cow<'_, [u8]>> {
     match take_varint(&mut encoded)? {
-        0 => Some(encoded.to_vec()),
+        0 => Some(encoded.into()),
         length if length > encoded.len() * COMPRESSION_RATIO_MAX => None,
-        length => lz4_flex::block::decompress(encoded, length).ok(),
+        length => lz4_flex::block::decompress(encoded, length).ok().map(Cow::from),
     }
 }
 
 impl Block {
-    pub fn decode(encoded: &[u8]) -> Option<Self> {
-        let bytes = decompress_entries(encoded)?;
-        let mut spans = Vec::with_capacity(bytes.len() / 40);
+    pub fn with_capacity(entry_count: usize, entry_bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(entry_bytes), spans: Vec::with_capacity(entry_count) }
+    }
+
+    /// Replaces the entries by those of a block on disk.
+    pub fn decode(&mut self, encoded: &[u8]) -> Option<()> {
+        self.clear();
+        self.bytes.extend_from_slice(&decompress_entries(encoded)?);
+        self.spans.reserve(self.bytes.len() / INNER_ENTRY_BYTES);
         let mut offset = 0;
-        while offset < bytes.len() {
-            let span = EntrySpan::parse(&bytes, offset)?;
-            spans.push(span);
+        while offset < self.bytes.len() {
+            let span = EntrySpan::parse(&self.bytes, offset)?;
+            self.spans.push(span);
             offset = span.get_end();
         }
-        Some(Self { bytes, spans })
+        Some(())
     }
 
     /// Appends the entries to `output` in the order of their `push_entry` calls.
@@ -191,10 +201,12 @@ mod tests {
             } else {
                 block.encode(&mut encoded);
             }
-            assert_eq!(Block::decode(&encoded).unwrap().bytes, block.bytes);
+            let mut decoded = Block::default();
+            decoded.decode(&encoded).unwrap();
+            assert_eq!(decoded.bytes, block.bytes);
             let start = random.random_range(0..encoded.len());
             encoded.splice(start..=start, vec![random.random::<u8>(); random.random_range(0..12)]);
-            if let Some(block) = Block::decode(&encoded) {
+            if block.decode(&encoded).is_some() {
                 assert!((0..block.get_entry_count()).all(|index| block.get_entry(index).is_some()));
             }
         }

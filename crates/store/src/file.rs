@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
@@ -159,7 +160,10 @@ impl RunFile {
         }
         let mut bytes = vec![0; pointer.length as usize];
         self.read_range(&*self.open_reader(context)?, pointer.offset, &mut bytes, context)?;
-        let block = self.decode_block(pointer, &bytes)?;
+        self.metrics.block_reads.inc();
+        let mut block = Block::default();
+        self.decode_block(pointer, &bytes, &mut block)?;
+        let block = Arc::new(block);
         context.shared.cache.insert(address, block.clone());
         Ok(block)
     }
@@ -194,13 +198,8 @@ impl RunFile {
             let create_error = |source| StoreError::Read { file_name: format_file_name(self.number), source };
             reader.read_range(offset, bytes).map_err(create_error)?;
         }
-        self.metrics.block_reads.inc();
         self.metrics.read_bytes.inc_by(bytes.len() as u64);
         Ok(())
-    }
-
-    pub fn read_block(&self, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
-        self.decode_block(pointer, &self.read_bytes(pointer.offset, pointer.length.into(), context)?)
     }
 
     pub fn create_corruption_error(&self, offset: u64) -> StoreError {
@@ -213,21 +212,9 @@ impl RunFile {
         verified.ok_or_else(|| self.create_corruption_error(pointer.offset))
     }
 
-    fn read_bytes(&self, offset: u64, length: u64, context: JobContext<'_>) -> Result<Vec<u8>> {
-        if context.immediate_fuel.is_some() {
-            return Err(StoreError::NotCached);
-        }
-        let file_name = format_file_name(self.number);
-        let bytes = context.file_system.read_file(&file_name, offset, length);
-        let bytes = bytes.map_err(|source| StoreError::Read { file_name, source })?;
-        self.metrics.read_bytes.inc_by(bytes.len() as u64);
-        Ok(bytes)
-    }
-
     /// `bytes` start at the block, and may extend beyond it.
-    fn decode_block(&self, pointer: BlockPointer, bytes: &[u8]) -> Result<Arc<Block>> {
-        let block = Block::decode(self.verify_block(pointer, bytes)?);
-        block.map(Arc::new).ok_or_else(|| self.create_corruption_error(pointer.offset))
+    fn decode_block(&self, pointer: BlockPointer, bytes: &[u8], block: &mut Block) -> Result<()> {
+        block.decode(self.verify_block(pointer, bytes)?).ok_or_else(|| self.create_corruption_error(pointer.offset))
     }
 }
 
@@ -246,18 +233,32 @@ impl Drop for RunFile {
 /// Reads the consecutive blocks of one file in larger pieces, and past the cache.
 #[derive(Default)]
 pub(crate) struct ReadAheadBuffer {
-    offset: u64,
+    /// The range of the file with which `bytes` start.
+    range: Range<u64>,
     bytes: Vec<u8>,
 }
 
 impl ReadAheadBuffer {
-    pub fn read_block(&mut self, file: &RunFile, pointer: BlockPointer, context: JobContext<'_>) -> Result<Arc<Block>> {
-        let end = pointer.get_end();
-        if pointer.offset < self.offset || end - self.offset > self.bytes.len() as u64 {
-            self.bytes = file.read_bytes(pointer.offset, READ_AHEAD_BYTES.max(pointer.length.into()), context)?;
-            self.offset = pointer.offset;
+    /// Decodes the block at `pointer` into `block`. The next calls will need the bytes up to `useful_end`.
+    pub fn read_block(
+        &mut self,
+        file: &RunFile,
+        pointer: BlockPointer,
+        useful_end: u64,
+        block: &mut Block,
+        context: JobContext<'_>,
+    ) -> Result<()> {
+        if context.immediate_fuel.is_some() {
+            return Err(StoreError::NotCached);
         }
-        file.decode_block(pointer, &self.bytes[(pointer.offset - self.offset) as usize..])
+        if pointer.offset < self.range.start || pointer.get_end() > self.range.end {
+            let end = useful_end.min(pointer.offset.saturating_add(READ_AHEAD_BYTES)).max(pointer.get_end());
+            let length = (end - pointer.offset) as usize;
+            self.bytes.resize(self.bytes.len().max(length), 0);
+            self.range = pointer.offset..end;
+            file.read_range(&*file.open_reader(context)?, pointer.offset, &mut self.bytes[..length], context)?;
+        }
+        file.decode_block(pointer, &self.bytes[(pointer.offset - self.range.start) as usize..], block)
     }
 }
 

@@ -13,7 +13,7 @@ use crate::error::Result;
 use crate::file::{BlockPointer, JobContext};
 use crate::key_filter::KeyFilter;
 use crate::layout::get_key_prefix;
-use crate::run::{BlockPosition, Child, Run};
+use crate::run::{Child, Run};
 
 const WINDOW_BYTES_MAX: u64 = 64 << 10;
 /// Copying this many bytes that no key needs costs about as much as a second system call.
@@ -36,6 +36,11 @@ impl<'a> KeyStart<'a> {
     pub fn get_entry_key(&self) -> &'a [u8] {
         self.entry_key
     }
+}
+
+struct BlockPosition {
+    block: Arc<Block>,
+    index: usize,
 }
 
 /// The verified leaf that a cursor is in.
@@ -185,7 +190,7 @@ impl<'a> KeyCursor<'a> {
             let entries =
                 decompress_entries(bytes).ok_or_else(|| self.run.file.create_corruption_error(pointer.offset))?;
             let window_length = (self.window_range.end - self.window_range.start) as usize;
-            self.window.splice(window_length.., entries);
+            self.window.splice(window_length.., entries.into_owned());
             window_length..self.window.len()
         };
         self.leaf = Leaf { offset: pointer.offset, position: entries.start, entries };
@@ -206,6 +211,7 @@ impl<'a> KeyCursor<'a> {
             self.window = vec![0; length.max(self.context.shared.config.block_bytes)];
         }
         self.window_range = leaf.offset..end;
+        self.context.shared.config.metrics.block_reads.inc();
         self.run.file.read_range(&**reader, leaf.offset, &mut self.window[..length], self.context)
     }
 

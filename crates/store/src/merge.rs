@@ -29,6 +29,8 @@ const SHARED_KEY_BLOCKS_MAX: usize = 8;
 const SKIPS_PER_REWRITE: u64 = 16;
 /// Merging a change costs about as much as scanning this many row ids.
 const SCANNED_IDS_PER_CHANGE_MAX: u64 = 256;
+/// The typical size of the key and the lengths of an entry.
+const EXPECTED_KEY_BYTES: usize = 40;
 
 /// The last change of each row.
 #[derive(Default)]
@@ -56,7 +58,8 @@ impl<'a> NetChanges<'a> {
 
     fn encode_entries(&self, index: &StoredIndex, layout: &Layout) -> Block {
         let mut encoder = EntryEncoder::default();
-        let mut entries = Block::default();
+        let row_bytes: usize = self.rows.iter().flatten().map(|row| row.primary_key.len() + row.row.len()).sum();
+        let mut entries = Block::with_capacity(self.rows.len(), row_bytes + self.rows.len() * EXPECTED_KEY_BYTES);
         let mut buffer = Vec::new();
         for &KeyedRow { primary_key, row } in self.rows.iter().flatten() {
             let row = layout.source.select_columns(row, &mut buffer);

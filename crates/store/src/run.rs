@@ -111,18 +111,23 @@ impl<'a, 'b> RunWriter<'a, 'b> {
     }
 }
 
-pub(crate) struct BlockPosition {
-    pub block: Arc<Block>,
-    pub index: usize,
+/// A block on the path of a cursor.
+#[derive(Default)]
+struct Level {
+    block: Block,
+    index: usize,
+    /// Where `block` is in the file. Its children precede it.
+    offset: u64,
 }
 
-/// Reads all entries in ascending order, past the cache.
+/// Reads all entries in ascending order, past the cache. After an error it must be dropped.
+#[derive(Default)]
 pub(crate) struct RunCursor {
     /// `None` if `leaf` has all entries.
     run: Option<Run>,
     /// The path from the root to `leaf`.
-    parents: Vec<BlockPosition>,
-    leaf: BlockPosition,
+    parents: Vec<Level>,
+    leaf: Level,
     read_ahead: ReadAheadBuffer,
 }
 
@@ -130,13 +135,13 @@ impl RunCursor {
     /// Sorts `entries`.
     pub fn from_entries(mut entries: Block) -> Self {
         entries.sort_entries();
-        Self::start_at_root(None, Arc::new(entries))
+        Self { leaf: Level { block: entries, ..Level::default() }, ..Self::default() }
     }
 
     pub fn scan(run: Run, context: JobContext<'_>) -> Result<Self> {
-        let root = run.file.read_block(run.root, context)?;
-        let mut cursor = Self::start_at_root(Some(run), root);
-        cursor.descend(context)?;
+        let parents = (0..run.height).map(|_| Level::default()).collect();
+        let mut cursor = Self { run: Some(run), parents, ..Self::default() };
+        cursor.descend(0, context)?;
         Ok(cursor)
     }
 
@@ -148,32 +153,30 @@ impl RunCursor {
     #[inline]
     pub fn advance(&mut self, context: JobContext<'_>) -> Result<()> {
         self.leaf.index += 1;
-        while self.leaf.index >= self.leaf.block.get_entry_count()
-            && let Some(parent) = self.parents.pop()
+        if self.leaf.index >= self.leaf.block.get_entry_count()
+            && let Some(depth) = self.parents.iter().rposition(|level| level.index + 1 < level.block.get_entry_count())
         {
-            self.leaf = BlockPosition { block: parent.block, index: parent.index + 1 };
-            self.descend(context)?;
+            self.parents[depth].index += 1;
+            self.descend(depth + 1, context)?;
         }
         Ok(())
     }
 
-    fn start_at_root(run: Option<Run>, root: Arc<Block>) -> Self {
-        let leaf = BlockPosition { block: root, index: 0 };
-        Self { run, parents: Vec::new(), leaf, read_ahead: ReadAheadBuffer::default() }
-    }
-
-    /// Moves from the inner entry in `leaf` to the first leaf entry below it.
-    fn descend(&mut self, context: JobContext<'_>) -> Result<()> {
-        let run = self.run.as_ref().expect("only a run has inner blocks");
-        while self.parents.len() < run.height.into()
-            && let Some(entry) = self.leaf.block.get_entry(self.leaf.index)
-        {
-            let pointer = run.decode_child(entry)?.pointer;
-            let block = match self.parents.len() + 1 == usize::from(run.height) {
-                true => self.read_ahead.read_block(&run.file, pointer, context)?,
-                false => run.file.read_block(pointer, context)?,
+    /// Reads the blocks of the path from `first_depth` on, and moves to the first entry of each.
+    fn descend(&mut self, first_depth: usize, context: JobContext<'_>) -> Result<()> {
+        let run = self.run.as_ref().expect("only a run has blocks");
+        for depth in first_depth..=self.parents.len() {
+            let (pointer, useful_end) = match self.parents[..depth].last() {
+                Some(Level { block, index, offset }) => {
+                    let child = run.decode_child(block.get_entry(*index).expect("an inner block is not empty"))?;
+                    (child.pointer, if depth == self.parents.len() { *offset } else { 0 })
+                }
+                None => (run.root, 0),
             };
-            self.parents.push(std::mem::replace(&mut self.leaf, BlockPosition { block, index: 0 }));
+            let level = self.parents.get_mut(depth).unwrap_or(&mut self.leaf);
+            self.read_ahead.read_block(&run.file, pointer, useful_end, &mut level.block, context)?;
+            level.index = 0;
+            level.offset = pointer.offset;
         }
         Ok(())
     }
