@@ -54,7 +54,8 @@ impl MemoryDisk {
         job(self);
     }
 
-    /// Decides whether `try_open_cached_file` and `try_read_cached_range` succeed. By default they do not.
+    /// Decides whether `try_open_cached_file` and `try_read_cached_range` succeed. By default they do not, and with
+    /// `DiskLimits` reads never do.
     pub fn set_files_cached(&self, are_files_cached: bool) {
         self.lock_state().are_files_cached = are_files_cached;
     }
@@ -176,7 +177,7 @@ impl FileReader for MemoryFile {
 
     fn try_read_cached_range(&self, offset: u64, bytes: &mut [u8]) -> bool {
         let state = self.disk.lock_state();
-        let file = state.files.get(&self.name).filter(|_| state.are_files_cached);
+        let file = state.files.get(&self.name).filter(|_| state.are_files_cached && state.limits.is_none());
         file.and_then(|file| file.get(offset as usize..)?.read_exact(bytes).ok()).is_some()
     }
 }

@@ -61,6 +61,8 @@ pub struct Host {
     pub drain_deadline: Option<Duration>,
     pub disk: MemoryDisk,
     pub is_disk_stalled: bool,
+    /// Whether the process can read its files without a job, unless the disk is stalled or slow.
+    has_page_cache: bool,
     pub log_metrics: LogMetrics,
     disk_job_time: Option<Duration>,
     poll_time: Duration,
@@ -218,6 +220,7 @@ impl Cluster {
                     memory_pool: Default::default(),
                     storage,
                 };
+                self.hosts[node].has_page_cache = seed / 48 % 2 == 0;
                 Process::Engine(Engine::new(config, store, self.engine_metrics.clone()).into())
             }
             Role::Gateway => {
@@ -306,6 +309,7 @@ impl Cluster {
         if !host.is_disk_stalled && host.disk_job_time.take_if(|time| *time <= now).is_some() {
             host.disk.run_job(self.network.random.random_range(0..host.disk.get_queued_job_count()));
         }
+        host.disk.set_files_cached(host.has_page_cache && !host.is_disk_stalled);
         self.network.deliver_messages(node, state_machine);
         let mut endpoint = self.network.get_endpoint(node);
         host.poll_time = now + state_machine.poll(&mut endpoint).saturating_duration_since(endpoint.get_time());
@@ -361,6 +365,7 @@ impl Host {
             drain_deadline: None,
             disk: MemoryDisk::default(),
             is_disk_stalled: false,
+            has_page_cache: false,
             log_metrics: LogMetrics::default(),
             disk_job_time: None,
             poll_time: Duration::ZERO,

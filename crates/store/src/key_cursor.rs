@@ -245,3 +245,55 @@ impl<'a> KeyCursor<'a> {
         Ok(end)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use livejoin_disk::{FileSystem, MemoryDisk};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::StoreConfig;
+    use crate::block::append_varint;
+    use crate::file::{RunFile, SharedState, format_file_name};
+
+    /// Appends a block as protocol version 12 wrote it.
+    fn append_compressed_block(entries: &[(Vec<u8>, Vec<u8>)], file: &mut Vec<u8>) -> BlockPointer {
+        let (mut block, mut bytes, offset) = (Block::default(), Vec::new(), file.len());
+        entries.iter().for_each(|(key, value)| block.push_entry(Entry { key, value }));
+        block.encode(&mut bytes);
+        append_varint(file, bytes.len() - 1);
+        file.extend(lz4_flex::block::compress(&bytes[1..]));
+        BlockPointer { offset: offset as u64, length: (file.len() - offset) as u32, checksum: xxh3_64(&file[offset..]) }
+    }
+
+    #[test]
+    fn read_compressed_leaves_without_filters() {
+        let create_entry = |number: u8| (vec![1, number / 10 * 2, number], vec![number; 100]);
+        let entries = Vec::from_iter((0..100).map(create_entry));
+        let mut bytes = vec![0; 8];
+        let children = Vec::from_iter(entries.chunks(7).map(|leaf| {
+            let pointer = append_compressed_block(leaf, &mut bytes);
+            (leaf[leaf.len() - 1].0.clone(), postcard::to_vec(&pointer).unwrap())
+        }));
+        let root = append_compressed_block(&children, &mut bytes);
+        let (disk, shared) = (MemoryDisk::default(), SharedState::new(StoreConfig::default(), mpsc::channel().0));
+        disk.write_range(&format_file_name(0), 0, &bytes).unwrap();
+        let run = Run { file: Arc::new(RunFile::new(0, &shared)), root, height: 1, entry_count: 100 };
+
+        let keys = Vec::from_iter((0..21).map(|key| [1, key]));
+        let starts = Vec::from_iter(keys.iter().map(|key| KeyStart::new(key)));
+        let context = JobContext { file_system: &disk, shared: &shared, immediate_fuel: None };
+        let (mut cursor, mut read_entries) = (KeyCursor::new(run, u64::MAX, context), Vec::new());
+        for (number, key) in keys.iter().enumerate() {
+            cursor.seek(&starts[number..], key).unwrap();
+            while let Some(entry) = cursor.get_entry() {
+                assert!(entry.key.starts_with(key));
+                read_entries.push((entry.key.to_vec(), entry.value.to_vec()));
+                cursor.advance().unwrap();
+            }
+        }
+        assert_eq!(read_entries, entries);
+    }
+}

@@ -1,11 +1,11 @@
 //! Which bases a store keeps, finds again and discards.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use livejoin_data::ChangeReader;
 use livejoin_disk::FileSystem;
 use livejoin_progress::Version;
-use livejoin_store::{StoreConfig, StoreEvent, open_directory};
+use livejoin_store::{Store, StoreConfig, StoreEvent, open_directory};
 
 use crate::driver::*;
 
@@ -318,4 +318,34 @@ fn build_the_index_of_a_small_input_beside_one_without_disk_space() {
     driver.run_for(200 * SECOND);
     let build_count = count_builds_during_reads(&mut driver, &queries);
     assert_eq!(build_count, 0, "N1002: an index without disk space blocks the build for a smaller input");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn close_the_files_of_a_removed_input() {
+    let (directory, (sender, completions)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let disk = open_directory(directory.path(), move || _ = sender.send(())).unwrap();
+    let mut store = Store::new(Box::new(disk), StoreConfig::default());
+    let wait_for_event = |store: &mut Store| {
+        while store.poll(Instant::now()).is_empty() {
+            completions.recv().unwrap();
+        }
+    };
+    let count_open_run_files = || {
+        let paths = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| it.ok()?.path().read_link().ok());
+        let prefix = directory.path().canonicalize().unwrap().join("runs-");
+        paths.filter(|path| path.to_string_lossy().starts_with(&*prefix.to_string_lossy())).count()
+    };
+    let (driver, layout) = (Driver::new(StoreConfig::default()), create_layout(&[BY_LIST]));
+    store.open(IDENTITY);
+    wait_for_event(&mut store);
+    store.start_load(driver.input, &layout);
+    store.add_rows(driver.input, encode_items(0..100, "a").into());
+    store.finish_load(driver.input, create_version(1));
+    wait_for_event(&mut store);
+    store.read(driver.create_request(&layout.list_indexes()[0], 5, 10));
+    wait_for_event(&mut store);
+    assert_eq!(count_open_run_files(), 1);
+    store.remove(driver.input);
+    assert_eq!(count_open_run_files(), 0);
 }
