@@ -3,7 +3,8 @@
 //! A live feed is filled through the subscription index, so a record costs one lookup per stream that it names and one
 //! message per reader of those streams. The other readers take turns at the rate of a `ProgressPacer`, unless they await
 //! a version. A feed that resumes from an older point, or whose link is congested, holds only its position and
-//! reads the retained records at the link's pace. Its link is closed if they are trimmed first.
+//! reads the retained records at the link's pace. Its link is closed if they are trimmed first. Records and parts share one
+//! window: from a congestion on, each part is pushed with its record, so that a reader that is behind need not fetch it.
 
 use std::time::{Duration, Instant};
 
@@ -22,14 +23,14 @@ use super::subscriptions::{ReaderKey, ReaderStreams, SubscriptionIndex};
 use crate::consensus::Waiter;
 use crate::replica::LogReplica;
 
-/// Parts are skipped while a link's queue and batch together exceed this.
-const PUSH_QUEUE_BYTES_MAX: usize = 16 << 20;
+/// While a link's queue and batch together exceed this, its feed waits. Without a feed, parts are skipped.
+const WINDOW_BYTES: usize = 16 << 20;
 /// Beyond this many bytes of one record, a reader is pushed only small parts. It fetches the others at its link's pace, so
 /// that neither the event loop nor the following records wait for all of them.
 const RECORD_PUSH_BYTES_MAX: usize = 3 << 20;
 const SMALL_PART_BYTES_MAX: usize = 32 << 10;
-/// A feed stops being live while its link's queue exceeds this.
-const FEED_QUEUE_BYTES_MAX: usize = 48 << 20;
+/// A feed waits only from the end of a round on. Until then, parts are skipped beyond this size of the queue and the batch.
+const ROUND_QUEUE_BYTES_MAX: usize = 48 << 20;
 /// The records that all feeds together read from the log in one poll.
 const CATCH_UP_RECORD_COUNT_MAX: usize = 256;
 const STREAM_COUNT_MAX: usize = 4_000_000;
@@ -62,6 +63,8 @@ struct Reader {
     parts: Vec<Part>,
     /// The link's queue at the first part of the round plus the bytes of `parts`, or `None` if no part was due.
     push_bytes: Option<usize>,
+    /// Present from a congestion until the feed is live again: the parts above this record are pushed only with their records.
+    unpushed_after_index: Option<u64>,
     /// The newest record of which a part was pushed, and the size of its pushed parts.
     pushed_record_index: u64,
     pushed_record_bytes: usize,
@@ -76,6 +79,13 @@ struct Reader {
     /// As in the newest identity that was sent.
     announced_timeline: Option<u32>,
     probes: PendingProbes,
+}
+
+/// What a feed that is not live needs to read records from the log.
+struct CatchUp<'a> {
+    index: &'a SubscriptionIndex,
+    key: ReaderKey,
+    record_budget: &'a mut usize,
 }
 
 enum BatchNeed {
@@ -129,6 +139,7 @@ impl Feeds {
                 records,
                 parts,
                 push_bytes: None,
+                unpushed_after_index: None,
                 pushed_record_index: 0,
                 pushed_record_bytes: 0,
                 sent_at: None,
@@ -172,7 +183,7 @@ impl Feeds {
     pub fn flush_progress(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica, key: ReaderKey) {
         let reader = &mut self.readers[key];
         if reader.has_unsent_progress(replica.get_state().head) {
-            reader.send_batch(environment, replica, &mut 0);
+            reader.send_batch(environment, replica, None);
         }
     }
 
@@ -238,19 +249,9 @@ impl Feeds {
         for entry in entries {
             let Some(subscribers) = self.index.get_subscribers(entry.stream) else { continue };
             subscribers.followers.iter().for_each(|key| self.readers[*key].add_entry(record, *entry));
-            if subscribers.part_receivers.is_empty() {
-                continue;
-            }
-            let PartEntry { stream, checksum } = *entry;
-            let changes = replica.storage.parts.find_verified_part(PartId { record_index, stream, checksum });
             for (key, _) in subscribers.part_receivers.iter().filter(|(_, after_index)| *after_index < record_index) {
-                let reader = &mut self.readers[*key];
-                let push_bytes = reader.push_bytes.get_or_insert_with(|| environment.get_queued_bytes(reader.link));
-                let is_congested = *push_bytes >= PUSH_QUEUE_BYTES_MAX;
-                let part =
-                    changes.filter(|_| !is_congested).map(|it| Part { record_index, stream, changes: it.clone() });
-                if !part.is_some_and(|part| reader.add_part(part)) {
-                    replica.metrics.skipped_parts.inc();
+                if self.readers[*key].unpushed_after_index.is_none() {
+                    self.readers[*key].push_part(environment, replica, record_index, *entry);
                 }
             }
         }
@@ -277,7 +278,10 @@ impl Feeds {
             match reader.get_batch_need(head, &replica.probes, now) {
                 BatchNeed::Absent => {}
                 BatchNeed::Paced => paced_keys.push(key),
-                BatchNeed::Immediate => reader.send_batch(environment, replica, &mut record_budget),
+                BatchNeed::Immediate => {
+                    let catch_up = CatchUp { index: &self.index, key, record_budget: &mut record_budget };
+                    reader.send_batch(environment, replica, Some(catch_up));
+                }
             }
             self.is_dirty |= matches!(reader.feed, Feed::Open { is_live: false, .. });
         }
@@ -302,7 +306,7 @@ impl Feeds {
             if self.pacer.is_delaying(now) {
                 reader.announce_pacing(environment);
             }
-            reader.send_batch(environment, replica, &mut 0);
+            reader.send_batch(environment, replica, None);
             self.next_paced_key = key + 1;
         }
         self.resume_at = keys.peek().map(|_| self.pacer.get_resume_time(now));
@@ -353,6 +357,17 @@ impl Reader {
     fn announce_pacing(&mut self, environment: &mut dyn Environment) {
         if self.is_live() && !std::mem::replace(&mut self.is_pacing_announced, true) {
             environment.send_message(self.link, ReaderResponse::ProgressPaced.into());
+        }
+    }
+
+    fn push_part(&mut self, environment: &dyn Environment, replica: &LogReplica, record_index: u64, entry: PartEntry) {
+        let PartEntry { stream, checksum } = entry;
+        let bytes_max = if matches!(self.feed, Feed::Open { .. }) { ROUND_QUEUE_BYTES_MAX } else { WINDOW_BYTES };
+        let has_room = *self.push_bytes.get_or_insert_with(|| environment.get_queued_bytes(self.link)) < bytes_max;
+        let changes = replica.storage.parts.find_verified_part(PartId { record_index, stream, checksum });
+        let part = changes.filter(|_| has_room).map(|it| Part { record_index, stream, changes: it.clone() });
+        if !part.is_some_and(|part| self.add_part(part)) {
+            replica.metrics.skipped_parts.inc();
         }
     }
 
@@ -410,8 +425,13 @@ impl Reader {
         None
     }
 
-    fn send_batch(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica, record_budget: &mut usize) {
-        let records = self.take_record_range(environment, replica, record_budget);
+    fn send_batch(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &mut LogReplica,
+        catch_up: Option<CatchUp<'_>>,
+    ) {
+        let records = self.take_record_range(environment, replica, catch_up);
         let (now, epochs) = (environment.get_time(), &replica.get_state().epochs);
         if records.is_some() && self.sent_epoch_id != epochs.get_newest_id() {
             self.sent_epoch_id = epochs.get_newest_id();
@@ -435,35 +455,61 @@ impl Reader {
         }
     }
 
+    fn is_window_full(&self, environment: &dyn Environment) -> bool {
+        self.push_bytes.unwrap_or_else(|| environment.get_queued_bytes(self.link)) >= WINDOW_BYTES
+    }
+
     fn take_record_range(
         &mut self,
         environment: &dyn Environment,
         replica: &mut LogReplica,
-        record_budget: &mut usize,
+        mut catch_up: Option<CatchUp<'_>>,
     ) -> Option<RecordRange> {
-        let Feed::Open { sent, is_live } = &mut self.feed else { return None };
-        let (previous, head) = (*sent, replica.get_state().head);
-        let is_congested = environment.get_queued_bytes(self.link) > FEED_QUEUE_BYTES_MAX;
-        if *is_live {
-            *sent = head;
-        }
-        while sent.index < head.index && !is_congested && *record_budget > 0 {
-            let Some(mut record) = replica.get_log().read_record_after(sent.index) else {
+        let Feed::Open { sent: previous, is_live } = self.feed else { return None };
+        let head = replica.get_state().head;
+        let mut sent = if is_live { head } else { previous };
+        while sent.index < head.index
+            && !self.is_window_full(environment)
+            && let Some(catch_up) = catch_up.as_mut().filter(|it| *it.record_budget > 0)
+        {
+            let Some(record) = replica.get_log().read_record_after(sent.index) else {
                 replica.reject_link(self.link, "its feed is behind the retained records");
                 break;
             };
-            let mut body = std::mem::replace(&mut record.body, RecordBody::Fork);
-            if let RecordBody::Commits(entries) = &mut body {
-                entries.retain(|entry| self.streams.followed.contains(&entry.stream));
-            }
-            if !matches!(&body, RecordBody::Commits(entries) if entries.is_empty()) {
-                self.records.push(filter_record(&record, body));
-            }
-            *sent = replica.get_log().get_point(sent.index + 1).expect("a retained record has a point");
-            *record_budget -= 1;
+            self.add_retained_record(environment, replica, catch_up, record);
+            sent = replica.get_log().get_point(sent.index + 1).expect("a retained record has a point");
+            *catch_up.record_budget -= 1;
         }
-        *is_live = *sent == head && !is_congested;
-        Some(RecordRange { previous, records: std::mem::take(&mut self.records), through: *sent })
+        let is_congested = self.is_window_full(environment);
+        let is_live = sent == head && !is_congested;
+        self.feed = Feed::Open { sent, is_live };
+        self.unpushed_after_index =
+            self.unpushed_after_index.or(is_congested.then_some(head.index)).filter(|_| !is_live);
+        Some(RecordRange { previous, records: std::mem::take(&mut self.records), through: sent })
+    }
+
+    fn add_retained_record(
+        &mut self,
+        environment: &dyn Environment,
+        replica: &LogReplica,
+        catch_up: &CatchUp<'_>,
+        mut record: Record,
+    ) {
+        let record_index = record.previous.index + 1;
+        let mut body = std::mem::replace(&mut record.body, RecordBody::Fork);
+        if let RecordBody::Commits(entries) = &mut body {
+            entries.retain(|entry| self.streams.followed.contains(&entry.stream));
+            if self.unpushed_after_index.is_some_and(|index| index < record_index) {
+                for entry in
+                    entries.iter().filter(|it| catch_up.index.is_part_pushed(catch_up.key, it.stream, record_index))
+                {
+                    self.push_part(environment, replica, record_index, *entry);
+                }
+            }
+        }
+        if !matches!(&body, RecordBody::Commits(entries) if entries.is_empty()) {
+            self.records.push(filter_record(&record, body));
+        }
     }
 }
 

@@ -39,6 +39,12 @@ impl SubscriptionIndex {
         self.0.get(&stream)
     }
 
+    /// Returns whether the reader `key` gets the part of `stream` in the record at `record_index`.
+    pub fn is_part_pushed(&self, key: ReaderKey, stream: StreamId, record_index: u64) -> bool {
+        let mut receivers = self.0.get(&stream).into_iter().flat_map(|subscribers| &subscribers.part_receivers);
+        receivers.any(|&(receiver, after_index)| receiver == key && after_index < record_index)
+    }
+
     pub fn follow_streams(&mut self, key: ReaderKey, own: &mut ReaderStreams, streams: Vec<StreamId>) {
         for stream in streams.into_iter().filter(|stream| own.followed.insert(*stream)) {
             self.0.entry(stream).or_default().followers.push(key);

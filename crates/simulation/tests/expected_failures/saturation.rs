@@ -161,7 +161,6 @@ fn answer_a_surge_of_new_views_that_the_engines_hold_without_standbys() {
 }
 
 #[test]
-#[should_panic(expected = "U48: an engine that is behind fetches each part by its id")]
 fn fetch_no_single_parts_after_a_surge_of_commits() {
     // A log server stops pushing parts at a queue of 16 MiB, which is 16 kB here.
     let conditions = Conditions { queued_bytes_factor: 1000, ..Default::default() };
