@@ -95,3 +95,49 @@ fn keep_the_json_key_of_a_set_function_until_the_upgrade_is_finalized() {
     assert!(plan.contains("'number'") != plan.contains("'item_id'"), "{plan}");
     assert!(plan.contains("'item_id'"), "T704: the plan has another JSON key than in 540a432");
 }
+
+/// Returns whether a query of the projects `:a` and `:b` is accepted with a guard that applies `condition` to each, as `$`.
+fn is_guard_of_two_keys_accepted(condition: &str) -> bool {
+    let [first, second] = [":a::int", ":b::int"].map(|key| condition.replace('$', key));
+    let query = format!(
+        "-- allow: guard
+        SELECT x.id, y.id AS other FROM issues x, issues y WHERE x.project_id = :a AND y.project_id = :b;
+        -- name: guard
+        SELECT 1 WHERE {first} AND {second}"
+    );
+    is_accepted("", &query, "", "without testing")
+}
+
+#[test]
+#[should_panic(expected = "T1103: ")]
+fn accept_a_guard_that_looks_up_two_keys_in_a_json_claim() {
+    let condition = ":jwt_roles::jsonb ->> $::text = 'admin'";
+    assert!(is_guard_of_two_keys_accepted(condition), "T1103: a member of a JSON claim tests no key");
+}
+
+#[test]
+#[should_panic(expected = "T1103: ")]
+fn accept_a_guard_that_finds_two_keys_by_a_recursion() {
+    let condition = "$ IN (WITH RECURSIVE r AS (SELECT id FROM projects WHERE owner_id = :jwt_sub
+        UNION SELECT i.id FROM issues i JOIN r ON i.project_id = r.id) SELECT id FROM r)";
+    assert!(is_guard_of_two_keys_accepted(condition), "T1103: a recursion tests no key");
+}
+
+#[test]
+#[should_panic(expected = "T1104: ")]
+fn accept_a_query_beside_an_operator_for_other_types() {
+    let statements = "CREATE OPERATOR = (LEFTARG = uuid, RIGHTARG = text, FUNCTION = is_equal)";
+    let query = "SELECT title FROM issues WHERE id = :id";
+    assert!(is_accepted(statements, query, "", "operator"), "T1104: the types of the operands are not compared");
+}
+
+#[test]
+#[should_panic(expected = "T1104: ")]
+fn accept_a_view_whose_replaced_definition_is_not_supported() {
+    let statements = "CREATE FUNCTION is_open(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+        CREATE VIEW open_issues AS SELECT * FROM issues WHERE is_open(id);
+        CREATE VIEW titles AS SELECT title FROM open_issues;
+        CREATE OR REPLACE VIEW open_issues AS SELECT * FROM issues WHERE title <> ''";
+    let query = "SELECT title FROM titles";
+    assert!(is_accepted(statements, query, "", "the earlier view"), "T1104: the replaced definition is bound");
+}

@@ -295,6 +295,9 @@ impl<'a> Normalizer<'a> {
         let (variables, mut conjunction) = (test.list_variables(), Conjunction::default());
         let needs_value = |variable: Variable| match test.as_call() {
             Some((Function::IsNull, [operand])) => !outcome.value && operand.is_null_propagating(&[variable].into()),
+            Some((Function::Any(_), [_, array])) if array.is_null_propagating(&[variable].into()) => {
+                !outcome.includes_null
+            }
             _ if outcome == Outcome::TRUE => test.is_null_rejecting(&[variable].into()),
             _ => !outcome.includes_null && test.is_null_propagating(&[variable].into()),
         };
@@ -386,6 +389,9 @@ impl<'a> Normalizer<'a> {
                 false => Condition::new_or(operands),
             };
         }
+        if outcome.value && searches_empty_array(function, left, right) {
+            return Condition::new_or(Vec::new());
+        }
         let (predicate, is_element) = match function {
             Function::Any(predicate) if outcome.value => (&**predicate, true),
             Function::All(predicate) if !outcome.value => (&**predicate, true),
@@ -430,7 +436,13 @@ impl<'a> Normalizer<'a> {
         let (claims, targets): (VariableSet, VariableSet) = subjects.iter().partition(|it| self.is_claim(**it));
         let target = *targets.first().filter(|_| targets.len() == 1)?;
         let is_subject = self.resolve_value(side).as_variable() == Some(target);
+        // Another element of the array can match instead of the key.
+        let has_other_elements = side.data_type.get_element_type().is_some()
+            && self.keys.contains(&target)
+            && !matches!(list_elements(self.resolve_value(side))[..],
+                [element] if element.data_type.get_element_type().is_none() || self.is_parameter(element));
         let is_equality = !sources.is_empty()
+            && (is_whole || !has_other_elements)
             && sources.is_disjoint(&subjects)
             && (sources.len() == 1 || sources.is_disjoint(&self.keys))
             && (side.data_type != DataType::Boolean || is_subject)
@@ -571,6 +583,18 @@ fn excludes_count(test: &Scalar, value: bool, row_count: i64) -> bool {
         Comparison::GreaterOrEqual => left_value >= right_value,
     };
     test.list_variables().len() == 1 && result != value
+}
+
+/// Returns whether the call is false because it needs an element of the empty array, which `ARRAY(query)` is without a row.
+fn searches_empty_array(function: &Function, left: &Scalar, right: &Scalar) -> bool {
+    let is_empty =
+        |array: &Scalar| array.as_literal().and_then(Datum::as_array).is_some_and(|it| it.count_values() == 0);
+    let has_element = |array: &Scalar| matches!(array.as_call(), Some((Function::Array, [first, ..])) if first.data_type.get_element_type().is_none());
+    match function {
+        Function::Any(_) => is_empty(right),
+        _ if function.get_name() == "<@" => has_element(left) && is_empty(right),
+        _ => function.get_name() == "@>" && is_empty(left) && has_element(right),
+    }
 }
 
 /// Returns the values that the constructors at the top of `content` combine.

@@ -75,7 +75,10 @@ impl Prover {
             !condition.subjects.is_subset(&fixed) && (context.is_public || !condition.subjects.is_disjoint(&fixed));
         let mut ways = Ways::new();
         for branch in branches.iter().filter(|branch| !is_permission || !branch.subjects.is_subset(&fixed)) {
-            if is_permission && branch.subjects.is_disjoint(&fixed) {
+            // Unlike the keys of a guard, those of a gate are any parameters, such as a search text that matches every row.
+            let selects_other_subject =
+                self.accepts_gates && branch.subjects.len() > 1 && !branch.subjects.is_disjoint(&context.chosen);
+            if is_permission && branch.subjects.is_disjoint(&fixed) && !selects_other_subject {
                 let branch_ways = self.prove(branch, proven, &Context { is_public: true, ..context.clone() });
                 ways.extend(branch_ways.iter().map(|way| way | &list_stated_subject(branch, &fixed)));
             } else {
@@ -102,7 +105,12 @@ impl Prover {
                 ConditionKind::And { operands, .. } => stack.extend(operands),
                 ConditionKind::Or(branches) => {
                     disjunction_subjects.extend(&operand.subjects);
-                    conjuncts.push(&intersect_ways(branches.iter().map(|branch| &branch.subjects)) - &self.claims);
+                    let mut common = &intersect_ways(branches.iter().map(|branch| &branch.subjects)) - &self.claims;
+                    // Each branch may select the row with another key.
+                    if branches.iter().all(|branch| !branch.subjects.is_disjoint(&context.chosen)) {
+                        common.extend(&operand.subjects & &context.chosen);
+                    }
+                    conjuncts.push(common);
                 }
                 ConditionKind::Leaf(_) => conjuncts.push(&operand.subjects - &self.claims),
             }
