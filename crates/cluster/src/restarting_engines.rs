@@ -10,7 +10,7 @@ use livejoin_protocol::timing::{ENGINE_ABSENCE_TIMEOUT, ENGINE_RESTART_TIMEOUT};
 
 use crate::{Member, MemberState};
 
-/// An engine that was `Ready`, and is now absent or `Joining`.
+/// An engine that was serving its partitions, and is now absent or `Joining`.
 struct Restart {
     /// Its last announcement.
     member: Member,
@@ -37,8 +37,11 @@ pub struct RestartingEngines {
 
 impl RestartingEngines {
     pub fn set_members(&mut self, members: &[Member], now: Instant) {
+        // If no engine is ready, none has taken over the partitions of a draining one.
+        let has_ready_engine = self.members.iter().any(|member| member.state == MemberState::Ready);
+        let serving_state = if has_ready_engine { MemberState::Ready } else { MemberState::Draining };
         for member in std::mem::replace(&mut self.members, members.to_vec()) {
-            if member.state == MemberState::Ready {
+            if member.state == serving_state {
                 self.add_restart(member, now);
             }
         }
@@ -101,17 +104,20 @@ mod tests {
     fn find_final_state(
         mut engines: RestartingEngines,
         start: Instant,
+        other_state: Option<MemberState>,
         steps: &[(Option<MemberState>, Duration)],
     ) -> Option<MemberState> {
         let mut now = start;
         for &(state, duration) in steps {
-            let name = "a".to_owned();
-            let (zone, machine, address) = Default::default();
-            engines.set_members(state.map(|state| Member { name, zone, machine, address, state }).as_slice(), now);
+            let members = [("a", state), ("b", other_state)].into_iter().filter_map(|(name, state)| {
+                let (zone, machine) = Default::default();
+                Some(Member { name: name.into(), zone, machine, address: name.into(), state: state? })
+            });
+            engines.set_members(&Vec::from_iter(members), now);
             now += duration;
             engines.expire_restarts(now);
         }
-        engines.list_members().first().map(|member| member.state)
+        engines.list_members().iter().find(|member| member.name == "a").map(|member| member.state)
     }
 
     #[test]
@@ -128,8 +134,18 @@ mod tests {
             (&[was_ready, (Some(Draining), second), (None, second)], None),
             (&[(Some(Joining), second)], Some(Joining)),
         ] {
-            assert_eq!(find_final_state(Default::default(), Instant::now(), steps), expected_state, "{steps:?}");
+            assert_eq!(
+                find_final_state(Default::default(), Instant::now(), Some(Ready), steps),
+                expected_state,
+                "{steps:?}"
+            );
         }
+    }
+
+    #[test]
+    fn keep_a_drained_engine_if_no_other_was_ready() {
+        let steps = [Some(Ready), Some(Draining), None].map(|state| (state, Duration::from_secs(1)));
+        assert_eq!(find_final_state(Default::default(), Instant::now(), Some(Draining), &steps), Some(Ready));
     }
 
     #[test]
@@ -138,7 +154,7 @@ mod tests {
         for (delay, expected_state) in [(second, Ready), (ENGINE_ABSENCE_TIMEOUT, Joining)] {
             let (mut engines, now) = (RestartingEngines::default(), Instant::now());
             engines.assume_restarts(now);
-            let state = find_final_state(engines, now, &[(None, delay), (Some(Joining), second)]);
+            let state = find_final_state(engines, now, None, &[(None, delay), (Some(Joining), second)]);
             assert_eq!(state, Some(expected_state));
         }
     }

@@ -103,7 +103,18 @@ fn load_no_partition_on_other_engines_during_a_rolling_restart() {
 
 #[test]
 fn resume_from_the_disks_after_a_restart_of_all_engines() {
+    check_restart_of_all_engines(start_four_engines());
+}
+
+#[test]
+fn resume_from_the_disks_after_a_drain_and_restart_of_all_engines() {
     let mut simulation = start_four_engines();
+    simulation.cluster.list_nodes(Role::Engine).for_each(|node| simulation.cluster.drain_process(node));
+    simulation.run_for(SECOND);
+    check_restart_of_all_engines(simulation);
+}
+
+fn check_restart_of_all_engines(mut simulation: Simulation) {
     let metrics = simulation.cluster.engine_metrics.clone();
     let count_loads_and_histories = || metrics.loaded_inputs.get() + metrics.log_reads.get();
     let initial_count = count_loads_and_histories();
