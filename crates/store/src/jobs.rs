@@ -9,7 +9,7 @@ use livejoin_disk::{Disk, Lane};
 use crate::error::Result;
 use crate::file::{JobContext, SharedState};
 use crate::history::{HistoryId, HistoryOutput};
-use crate::journal::JournalFile;
+use crate::journal::{JournalFile, WriteBuffers};
 use crate::layer::{Layer, Layers};
 use crate::load::{Chunk, WrittenChunk};
 use crate::manifest::ManifestCompletion;
@@ -18,7 +18,7 @@ use crate::read::CompletedRead;
 
 pub(crate) enum Completion {
     Manifest(ManifestCompletion),
-    JournalWritten(Option<JournalFile>),
+    JournalWritten(Option<JournalFile>, WriteBuffers),
     JournalExpired,
     Reads(Vec<CompletedRead>),
     /// A read for which an index had to be built.

@@ -15,7 +15,7 @@ use livejoin_data::{Change, ChangeReader, InputId, append_change};
 use livejoin_disk::Lane;
 use livejoin_progress::{Version, VersionInterval, VersionProof};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use crate::StoreConfig;
 use crate::catalog::FoundInput;
@@ -66,10 +66,19 @@ pub(crate) struct JournalFile {
     byte_count: usize,
 }
 
+/// The memory of a write, which the next one reuses. A job's thread would otherwise fault it in each time.
+#[derive(Default)]
+pub(crate) struct WriteBuffers {
+    records: Vec<JournalRecord>,
+    changes: Vec<u8>,
+}
+
 #[derive(Default)]
 pub(crate) struct Journal {
     checksum_seed: u64,
     records: Vec<JournalRecord>,
+    /// Empty.
+    spare_buffers: WriteBuffers,
     record_bytes: usize,
     write_due_at: Option<Instant>,
     is_writing: bool,
@@ -103,7 +112,7 @@ impl Journal {
     pub fn take_records(&mut self) -> Vec<JournalRecord> {
         self.record_bytes = 0;
         self.write_due_at = None;
-        std::mem::take(&mut self.records)
+        std::mem::replace(&mut self.records, std::mem::take(&mut self.spare_buffers.records))
     }
 
     /// `records` must be at or below `head`. Those of an input that `layouts` lacks are dropped.
@@ -117,21 +126,34 @@ impl Journal {
         let (number, checksum_seed) = (self.next_file_number, self.checksum_seed);
         self.next_file_number += 1;
         self.is_writing = true;
+        let mut buffers = WriteBuffers { records, ..std::mem::take(&mut self.spare_buffers) };
         jobs.submit(Lane::Journal, move |context| {
-            let (intervals, changes) = encode_intervals(records, &layouts);
+            let WriteBuffers { records, changes } = &mut buffers;
+            let intervals = encode_intervals(records, &layouts, changes);
             let header = postcard::to_vec(&Header { head, proof, intervals }).expect("a header is serializable");
-            let content = [header, changes].concat();
-            let checksum = xxh3_64_with_seed(&content, checksum_seed).to_le_bytes();
-            let result = context.file_system.write_file(&format_file_name(number), &[&checksum, &content]);
-            let file = result.ok().map(|()| JournalFile { number, byte_count: checksum.len() + content.len() });
+            let mut hasher = Xxh3::with_seed(checksum_seed);
+            hasher.update(&header);
+            hasher.update(changes);
+            let slices = [&hasher.digest().to_le_bytes()[..], &header, changes];
+            let result = context.file_system.write_file(&format_file_name(number), &slices);
+            let file = result.ok().map(|()| JournalFile { number, byte_count: slices.iter().map(|it| it.len()).sum() });
             context.shared.config.metrics.written_bytes.inc_by(file.map_or(0, |file| file.byte_count as u64));
-            Completion::JournalWritten(file)
+            clear_buffer(records);
+            clear_buffer(changes);
+            Completion::JournalWritten(file, buffers)
         });
     }
 
     /// A failed write has no `file`, and is not retried.
-    pub fn finish_write(&mut self, file: Option<JournalFile>, config: &StoreConfig, now: Instant) {
+    pub fn finish_write(
+        &mut self,
+        file: Option<JournalFile>,
+        buffers: WriteBuffers,
+        config: &StoreConfig,
+        now: Instant,
+    ) {
         self.is_writing = false;
+        self.spare_buffers = buffers;
         self.add_files(file, config, now);
     }
 
@@ -156,6 +178,10 @@ impl Journal {
             numbers.push(file.number);
         }
         if !numbers.is_empty() {
+            if self.files.is_empty() {
+                self.spare_buffers = WriteBuffers::default();
+                self.records.shrink_to_fit();
+            }
             jobs.submit(Lane::Journal, move |context| {
                 numbers.into_iter().for_each(|number| _ = context.file_system.remove_file(&format_file_name(number)));
                 Completion::JournalExpired
@@ -169,25 +195,34 @@ impl Journal {
     }
 }
 
-/// Joins the consecutive records of each input, and keeps only the columns of its layout.
+/// Frees the capacity that a burst has left.
+fn clear_buffer<T>(buffer: &mut Vec<T>) {
+    if buffer.capacity() > 8 * buffer.len() {
+        *buffer = Vec::new();
+    }
+    buffer.clear();
+}
+
+/// Joins the consecutive records of each input, and appends their changes with only the columns of its layout.
 fn encode_intervals(
-    mut records: Vec<JournalRecord>,
+    records: &mut [JournalRecord],
     layouts: &BTreeMap<InputId, Arc<Layout>>,
-) -> (Vec<IntervalHeader>, Vec<u8>) {
-    records.sort_by_key(|record| record.input);
-    let (mut intervals, mut changes, mut row_buffer) = (Vec::new(), Vec::new(), Vec::new());
+    changes: &mut Vec<u8>,
+) -> Vec<IntervalHeader> {
+    records.sort_unstable_by_key(|record| (record.input, record.version));
+    let (mut intervals, mut row_buffer) = (Vec::new(), Vec::new());
     for records in records.chunk_by(|left, right| left.input == right.input && left.version == right.previous) {
         let JournalRecord { input, previous, .. } = records[0];
         let Some(layout) = layouts.get(&input) else { continue };
         let start = changes.len();
         for Change { position, key, row } in records.iter().flat_map(|record| ChangeReader::new(&record.changes)) {
             let row = row.map(|row| layout.source.select_columns(row, &mut row_buffer));
-            append_change(&mut changes, Change { position, key, row });
+            append_change(changes, Change { position, key, row });
         }
         let (version, format) = (records[records.len() - 1].version, layout.format.clone());
         intervals.push(IntervalHeader { input, previous, version, format, byte_count: changes.len() - start });
     }
-    (intervals, changes)
+    intervals
 }
 
 /// Adds the files of an earlier process to `recovery`, and those of their intervals that end above a base, oldest first.

@@ -449,7 +449,9 @@ impl Store {
                 }
                 return self.update_memory_metric();
             }
-            Completion::JournalWritten(file) => return self.journal.finish_write(file, &self.jobs.shared.config, now),
+            Completion::JournalWritten(file, buffers) => {
+                return self.journal.finish_write(file, buffers, &self.jobs.shared.config, now);
+            }
             Completion::JournalExpired => return,
             Completion::Reads(reads) => {
                 self.reads.finish_job(reads.len());
