@@ -111,7 +111,7 @@ impl Index {
         let [old, new] = [old.map(&mut hash_row), new.map(&mut hash_row)];
         let [old_hash, new_hash] = [old, new].map(|entry| entry.map(|(hash, _)| hash));
         if old_hash != new_hash {
-            old_hash.into_iter().for_each(|hash| slots.remove(hash, slot));
+            old_hash.into_iter().for_each(|hash| _ = slots.remove(hash, slot));
             new_hash.into_iter().for_each(|hash| slots.insert(hash, slot));
         }
         if let Some((hash, row)) = old {

@@ -10,7 +10,7 @@ use crate::hash::KeyedHasher;
 
 #[derive(Default)]
 pub(super) struct Watchers {
-    /// The number of bindings and left rows by (key hash, instance).
+    /// The number of bindings, left rows of pages, and lookups by (key hash, instance).
     counts: BTreeMap<(u32, Slot), i64>,
     /// The keys of `counts` as (instance, key hash).
     by_instance: BTreeSet<(Slot, u32)>,

@@ -75,9 +75,11 @@ impl<'a> Chunk<'a> {
         if scan.has_reads() {
             self.run_with_fuel(|fuel, context| scan.advance_reads(input, fuel, context));
         }
+        queue.changes.iter().take(BATCH_LENGTH).for_each(|change| scan.prefetch_left_change(change));
         while !scan.has_reads()
             && let Some(change) = self.take_item(&mut queue.changes)
         {
+            queue.changes.get(BATCH_LENGTH - 1).into_iter().for_each(|change| scan.prefetch_left_change(change));
             scan.apply_left_change(change, input.arrangement, &mut self.context);
         }
         queue.may_have_deferred_output = scan.has_reads();

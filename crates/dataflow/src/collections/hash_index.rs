@@ -207,13 +207,16 @@ impl MultiIndex {
         had_slots
     }
 
+    /// Returns whether the list has other slots.
     #[inline]
-    pub fn remove(&mut self, hash: u32, slot: Slot) {
-        match self.links.unlink(slot) {
+    pub fn remove(&mut self, hash: u32, slot: Slot) -> bool {
+        let new_head = self.links.unlink(slot);
+        match new_head {
             None => {}
             Some(NO_SLOT) => self.heads.remove(hash, slot),
             Some(head) => self.heads.entries[self.heads.find_slot_index(hash, slot)].slot = head,
         }
+        new_head != Some(NO_SLOT)
     }
 
     #[inline]

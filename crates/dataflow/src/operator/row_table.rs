@@ -1,6 +1,10 @@
 //! Tuples of one width by binding and row id, in flat arrays.
 
-use crate::collections::{HashIndex, ListLinks, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_element};
+use smallvec::SmallVec;
+
+use crate::collections::{
+    BATCH_LENGTH, HashIndex, ListLinks, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_element,
+};
 use crate::stored_row::StoredRow;
 use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, prefetch_tuple, take_tuple};
 
@@ -85,6 +89,22 @@ impl RowTable {
         std::iter::successors(self.get_first_slot(binding), |&slot| {
             self.directory.as_ref()?.slots_by_binding.get_next(slot)
         })
+    }
+
+    /// Returns the first slots of `binding`, and starts loading what `remove_row` reads of them.
+    #[inline]
+    pub fn prefetch_first_rows(&self, binding: Slot) -> SmallVec<[Slot; BATCH_LENGTH]> {
+        let slots = SmallVec::from_iter(self.iter_slots(binding).take(BATCH_LENGTH));
+        slots.iter().for_each(|&slot| self.prefetch_removal(slot));
+        slots
+    }
+
+    /// Starts loading what `remove_row` reads.
+    #[inline]
+    pub fn prefetch_removal(&self, slot: Slot) {
+        let RowHeader { id, binding, .. } = self.get_header(slot);
+        self.directory.iter().for_each(|directory| directory.index.prefetch(hash_row_id(binding, id)));
+        self.prefetch_sources(slot);
     }
 
     /// Starts loading what `find_likely_slot` reads.

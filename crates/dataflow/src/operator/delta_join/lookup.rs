@@ -169,14 +169,17 @@ impl LookupIndex {
     #[inline]
     pub(super) fn insert_slot(&mut self, slot: Slot, hash: u32, arrangement: &mut Arrangement) {
         *get_or_grow(&mut self.hashes, slot) = Some(hash);
-        self.slots.insert(hash, slot);
-        arrangement.update_watcher(hash, self.watcher, INSERT);
+        // The watchers of all instances are one large tree, so only the first and the last left row of a key update it.
+        if !self.slots.insert_all(hash, slot, &[]) {
+            arrangement.update_watcher(hash, self.watcher, INSERT);
+        }
     }
 
     #[inline]
     pub(super) fn remove_slot(&mut self, slot: Slot, arrangement: &mut Arrangement) {
-        if let Some(hash) = self.hashes.get_mut(slot as usize).and_then(Option::take) {
-            self.slots.remove(hash, slot);
+        if let Some(hash) = self.hashes.get_mut(slot as usize).and_then(Option::take)
+            && !self.slots.remove(hash, slot)
+        {
             arrangement.update_watcher(hash, self.watcher, RETRACT);
         }
     }

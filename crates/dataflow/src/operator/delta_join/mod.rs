@@ -195,10 +195,15 @@ impl DeltaJoin {
         self.large_key_read.take_if(|read| read.binding == binding);
         self.key_snapshot = None;
         self.requested_change_count = 0;
-        while let Some(slot) = self.rows.get_first_slot(binding) {
-            self.rows.remove_row(slot);
-            for (index, lookup) in self.indexes.iter_mut().zip(&definition.lookups) {
-                index.remove_slot(slot, inputs.get_input(lookup.input).0);
+        while let slots = self.rows.prefetch_first_rows(binding)
+            && !slots.is_empty()
+        {
+            self.indexes.iter().for_each(|index| slots.iter().for_each(|&slot| index.prefetch_removal(slot)));
+            for slot in slots {
+                self.rows.remove_row(slot);
+                for (index, lookup) in self.indexes.iter_mut().zip(&definition.lookups) {
+                    index.remove_slot(slot, inputs.get_input(lookup.input).0);
+                }
             }
         }
     }

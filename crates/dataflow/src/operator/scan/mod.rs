@@ -260,6 +260,12 @@ impl Scan {
         work
     }
 
+    /// Starts loading what `apply_left_change` reads.
+    #[inline]
+    pub fn prefetch_left_change(&self, change: &RowChange) {
+        self.joined_pages.iter().for_each(|pages| pages.prefetch_left_row(change));
+    }
+
     /// Must not run while a read is unfinished.
     pub fn apply_left_change(&mut self, change: RowChange, arrangement: &mut Arrangement, context: &mut Context<'_>) {
         if self.definition.error_column_count.is_some() {
@@ -390,7 +396,7 @@ impl Scan {
         let key = self.bindings.get_mut(binding as usize)?.take()?.key;
         let hash = hasher.hash_bytes(&key) as u32;
         match &mut self.index {
-            BindingIndex::Keys(index) => index.remove(hash, binding),
+            BindingIndex::Keys(index) => _ = index.remove(hash, binding),
             BindingIndex::Ranges(index, intervals) => {
                 intervals[binding as usize] = None;
                 index.remove(binding);

@@ -111,6 +111,11 @@ impl Merge {
         self.end.as_ref()
     }
 
+    /// Yields the left slot and the right row's id of each candidate.
+    pub fn iter_matches(&self) -> impl Iterator<Item = (Slot, RowId)> {
+        self.candidates.values().flat_map(|candidate| candidate.left_slots.iter().map(|&slot| (slot, candidate.id)))
+    }
+
     pub fn take_candidate(&mut self) -> Option<Candidate> {
         self.candidates.pop_first().map(|(_, candidate)| candidate)
     }

@@ -20,7 +20,7 @@ use super::bounds::PositionBounds;
 use super::definition::{Key, ScanDefinition};
 use super::page::add_slack;
 use crate::arrangement::{Arrangement, PositionRange, SortPosition, Update};
-use crate::collections::{Lists, MultiIndex, NO_SLOT, Slot, get_or_grow, prefetch_element};
+use crate::collections::{BATCH_LENGTH, Lists, MultiIndex, NO_SLOT, Slot, get_or_grow, prefetch_element};
 use crate::hash::{KeyHash, KeyedHasher, combine_hashes};
 use crate::operator::row_table::{RowHeader, RowTable};
 use crate::operator::sorted_rows::LimitedRows;
@@ -117,6 +117,12 @@ impl JoinedPages {
         }
     }
 
+    /// Starts loading the entry of the left row of `change`.
+    #[inline]
+    pub fn prefetch_left_row(&self, change: &RowChange) {
+        self.left.prefetch_id(change.binding, change.id);
+    }
+
     /// Returns the positions that the pages need of the key with `hash`.
     pub fn list_ranges(&self, hash: u32) -> impl Iterator<Item = PositionRange> {
         self.left_by_key.iter(hash).map(|slot| {
@@ -126,12 +132,21 @@ impl JoinedPages {
     }
 
     pub fn remove_binding(&mut self, binding: Slot, arrangement: &mut Arrangement) {
-        while let Some(slot) = self.matches_by_binding.get_first(binding) {
-            self.matches_by_binding.remove(binding, slot);
-            self.matches.remove_row(slot);
+        while let slots =
+            SmallVec::<[_; BATCH_LENGTH]>::from_iter(self.matches_by_binding.iter(binding).take(BATCH_LENGTH))
+            && !slots.is_empty()
+        {
+            slots.iter().for_each(|&slot| self.matches.prefetch_removal(slot));
+            for slot in slots {
+                self.matches_by_binding.remove(binding, slot);
+                self.matches.remove_row(slot);
+            }
         }
-        while let Some(slot) = self.left.get_first_slot(binding) {
-            self.remove_left_row(slot, arrangement);
+        while let slots = self.left.prefetch_first_rows(binding)
+            && !slots.is_empty()
+        {
+            slots.iter().for_each(|&slot| self.prefetch_key(self.left_states[slot as usize].key_hash as u32));
+            slots.into_iter().for_each(|slot| self.remove_left_row(slot, arrangement));
         }
         self.pages.remove(&binding);
         self.merges.retain(|merge| merge.binding != binding);
@@ -265,6 +280,7 @@ impl JoinedPages {
             let binding = merge.binding;
             if merge.read_keys(self, input, fuel, context) {
                 self.set_page_end(binding, merge.get_end(), context);
+                merge.iter_matches().take(*fuel).for_each(|(slot, id)| self.matches.prefetch_id(slot, id));
                 while *fuel > 0
                     && let Some(candidate) = merge.take_candidate()
                 {
