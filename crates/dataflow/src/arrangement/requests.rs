@@ -129,6 +129,8 @@ impl Arrangement {
         let Some(is_complete) = self.residency.as_ref().map(|residency| residency.is_complete) else {
             return Coverage::Whole;
         };
+        #[cfg(test)]
+        self.residency.iter().for_each(|residency| residency.shared.demand_count.update(|count| count + 1));
         let KeyDemand { index_number, key, counted_columns, .. } = demand;
         let is_counted = self.are_narrow_rows_sufficient(counted_columns);
         let coverage = self.get_index_mut(index_number).filled_keys.record_read(key.hash, is_counted);

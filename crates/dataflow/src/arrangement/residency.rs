@@ -55,6 +55,9 @@ pub(crate) struct SharedResidency {
     pub applied_bytes: Cell<usize>,
     /// The keys that have been filled without adding a row. It never decreases.
     pub empty_key_count: Cell<usize>,
+    /// How often operators have tested whether a key is in memory.
+    #[cfg(test)]
+    pub demand_count: Cell<usize>,
     /// The sum of the bytes of their newest rows in memory.
     pub row_bytes: Cell<usize>,
     /// The sum of the bytes of their unmerged changes.

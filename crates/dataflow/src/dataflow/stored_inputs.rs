@@ -105,6 +105,11 @@ impl Dataflow {
         self.evictor.evict_rows(&self.instances, &mut self.resources, fuel)
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_demand_count(&self) -> usize {
+        self.resources.shared_residency.demand_count.get()
+    }
+
     fn get_arrangement_number(&mut self, input: InputId) -> usize {
         self.inputs
             .ensure_arrangement(input, &mut self.resources)

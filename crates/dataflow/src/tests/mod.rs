@@ -5,6 +5,7 @@ mod cases;
 mod client;
 mod database;
 mod fairness;
+mod first_results;
 mod fixture;
 mod goldens;
 mod guards;

@@ -15,6 +15,7 @@ pub struct Store {
     /// Computed when they were requested, so that a merge can overtake them.
     pub responses: Vec<(ReadRequest, ReadResponse)>,
     pub read_row_count: usize,
+    pub answers_all_starts: bool,
     /// The number of next requests of steps that it answers within the step.
     pub immediate_answer_count: usize,
 }
@@ -72,10 +73,12 @@ impl Store {
         }
     }
 
-    /// Answers only the last two starts, in reverse.
+    /// Answers only the last two starts by default, in reverse.
     fn read_rows(&mut self, request: &ReadRequest) -> ReadResponse {
         let mut response = ReadResponse::default();
-        for (start_index, start) in request.starts.iter().enumerate().rev().take(2) {
+        for (start_index, start) in
+            request.starts.iter().enumerate().rev().take(if self.answers_all_starts { usize::MAX } else { 2 })
+        {
             let entries = self.bases[&request.input].iter().filter_map(|(key, row)| {
                 let mut entry = IndexEntry::default();
                 let is_selected = request.index.compute_entry(key, row, &mut entry);

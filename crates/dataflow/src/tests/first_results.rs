@@ -1,0 +1,98 @@
+//! The work and the memory of first results on stored inputs.
+
+use super::fixture::{Fixture, Residence, compile_application};
+use super::stored_inputs::merge_and_evict;
+use crate::Limits;
+
+const ISSUE_COUNT: usize = 200;
+const COMMENTS_PER_ISSUE: usize = 3;
+
+const COUNTS: &str = "SELECT i.id, (SELECT count(*) FROM comments c WHERE c.issue_id = i.id)
+    FROM issues i WHERE i.assignee_id = :user";
+const INBOX: &str = "SELECT c.id, c.body FROM issues i JOIN comments c ON c.issue_id = i.id
+    WHERE i.assignee_id = :user AND c.author_id <> :excluded ORDER BY c.id DESC LIMIT 4";
+
+/// The first of `queries` is named `query_0`. User 7 has all issues, and the author of a comment is its id divided by 100.
+fn create_fixture(queries: &[&str]) -> Fixture {
+    let queries = queries.iter().enumerate().map(|(index, sql)| format!("-- name: query_{index}\n{sql};\n"));
+    let limits = Limits { slice_rows_max: 1024, ..Limits::default() };
+    let mut fixture = Fixture::new(compile_application(&queries.collect::<String>()), limits);
+    fixture.residence = Residence::Stored;
+    let issues = (0..ISSUE_COUNT).map(|id| format!("put issues {id} 1 {id} 7 open {id};"));
+    let comments = (0..ISSUE_COUNT * COMMENTS_PER_ISSUE)
+        .map(|id| format!("put comments {id} 1 {} {} a;", id % ISSUE_COUNT, id / 100));
+    fixture.database.commit(&issues.chain(comments).collect::<String>());
+    fixture
+}
+
+#[test]
+fn test_few_keys_per_response_while_a_join_waits() {
+    for sql in [COUNTS, INBOX] {
+        let mut fixture = create_fixture(&[sql]);
+        fixture.store.answers_all_starts = true;
+        let view = fixture.create_view("query_0", |_| "7".to_owned());
+        while fixture.dataflow.is_view_busy(view) {
+            fixture.step(usize::MAX);
+            fixture.store.accept_requests(&mut fixture.dataflow);
+            if !fixture.store.responses.is_empty() {
+                let (request, response) = fixture.store.responses.remove(0);
+                fixture.dataflow.complete_read(&request, &response);
+            }
+        }
+        let demand_count = fixture.dataflow.get_demand_count();
+        assert!(demand_count <= 5 * ISSUE_COUNT, "{demand_count} demands for {sql}");
+    }
+}
+
+#[test]
+fn add_a_filled_row_only_to_the_index_that_was_read() {
+    let read_query = "SELECT project_id, priority FROM issues WHERE assignee_id = :user";
+    let other_queries = ["SELECT id FROM issues WHERE project_id = :id", "SELECT id FROM issues WHERE priority = :id"];
+    let [bytes, bytes_with_other_indexes] =
+        [&[read_query][..], &[read_query, other_queries[0], other_queries[1]]].map(|queries| {
+            let mut fixture = create_fixture(queries);
+            fixture.subscribe("query_0", "user=7");
+            fixture.dataflow.get_statistics().arrangement_bytes
+        });
+    assert_eq!(bytes, bytes_with_other_indexes);
+}
+
+#[test]
+fn keep_the_first_rows_of_a_merge_and_read_the_others_when_they_are_needed() {
+    let mut fixture = create_fixture(&[&INBOX.replace("LIMIT 4", "LIMIT 2")]);
+    fixture.store.answers_all_starts = true;
+    let view = fixture.subscribe("query_0", "user=7 excluded=-1");
+    assert_eq!(fixture.format_result(view), "599 a; 598 a");
+    let comment_count = fixture.dataflow.get_statistics().row_count - ISSUE_COUNT;
+    assert!(comment_count < ISSUE_COUNT * COMMENTS_PER_ISSUE / 2, "{comment_count} comments");
+
+    merge_and_evict(&mut fixture);
+    fixture.commit(&(100..600).map(|id| format!("delete comments {id};")).collect::<String>());
+    assert_eq!(fixture.format_result(view), "99 a; 98 a");
+    let view = fixture.subscribe("query_0", "user=7 excluded=0");
+    assert_eq!(fixture.format_result(view), "");
+}
+
+#[test]
+fn finish_a_view_in_one_step_if_its_reads_need_no_waiting() {
+    let mut fixture = create_fixture(&[COUNTS]);
+    fixture.store.immediate_answer_count = usize::MAX;
+    let view = fixture.create_view("query_0", |_| "7".to_owned());
+    fixture.step(usize::MAX);
+    assert!(!fixture.dataflow.is_view_busy(view) && fixture.dataflow.take_read_requests().is_empty());
+}
+
+#[test]
+fn leave_the_reads_beyond_the_fuel_of_a_step_to_the_caller() {
+    let mut fixture = create_fixture(&[COUNTS]);
+    fixture.store.immediate_answer_count = usize::MAX;
+    let view = fixture.create_view("query_0", |_| "7".to_owned());
+    let fuel = 20;
+    while fixture.dataflow.is_view_busy(view) {
+        let previous_count = fixture.store.read_row_count;
+        fixture.step(fuel);
+        // The request that exceeds the fuel is answered wholly, and the largest has all issues.
+        assert!(fixture.store.read_row_count - previous_count <= fuel + ISSUE_COUNT);
+        fixture.store.answer_requests(&mut fixture.dataflow);
+    }
+}
