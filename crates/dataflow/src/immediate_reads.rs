@@ -11,6 +11,9 @@ use crate::inputs::Inputs;
 use crate::view::BYTES_PER_WORK;
 use crate::{ReadRequest, ReadResponse};
 
+/// The work of a request that the caller keeps. It has tried its cache, and may have submitted a request to the disk.
+const MISS_WORK: usize = 128;
+
 /// Returns a request with its answer, or else keeps it for [`Dataflow::complete_read`](crate::Dataflow::complete_read).
 pub type StartRead<'a> = dyn FnMut(ReadRequest) -> Option<(ReadRequest, ReadResponse)> + 'a;
 
@@ -46,10 +49,12 @@ impl<'a, 'reader> ImmediateReads<'a, 'reader> {
             && let Some(request) = resources.shared_residency.take_first_request()
         {
             self.totals.work += request.starts.len();
-            if let Some((request, response)) = start_read(request) {
-                self.fill_response(&request, &response, resources);
-                is_answered = true;
-            }
+            let Some((request, response)) = start_read(request) else {
+                self.totals.work += MISS_WORK;
+                continue;
+            };
+            self.fill_response(&request, &response, resources);
+            is_answered = true;
         }
         is_answered
     }

@@ -52,6 +52,8 @@ pub(crate) struct Read {
     pub base: Option<BaseHandle>,
     /// The load of the input that was current when the read was requested.
     pub load_id: Option<u64>,
+    /// Whether `try_read_cached` has failed, so that it needs a job.
+    pub has_missed: bool,
 }
 
 pub(crate) struct CompletedRead {
@@ -143,9 +145,9 @@ impl ReadQueue {
             return None;
         }
         let (seek, fuel) = (Seek { read, layers }, Cell::new(READ_FUEL_MAX));
-        let result = seek.read_rows(jobs.create_nonblocking_context(&fuel));
+        let result = (!seek.read.has_missed).then(|| seek.read_rows(jobs.create_nonblocking_context(&fuel)));
         round.spent_fuel += READ_FUEL_MAX - fuel.get();
-        if result.is_ok() {
+        if let Some(result @ Ok(_)) = result {
             return Some(seek.attach_result(result, &jobs.shared));
         }
         round.spent_fuel += MISS_FUEL;
@@ -161,7 +163,7 @@ impl ReadQueue {
         let (seek, fuel) = (Seek { read, layers }, Cell::new(READ_FUEL_MAX));
         match may_start.then(|| seek.read_rows(jobs.create_nonblocking_context(&fuel))) {
             Some(result @ Ok(_)) => return Some(seek.attach_result(result, &jobs.shared)),
-            Some(Err(_)) | None => self.push_read(seek.read),
+            result => self.push_read(Read { has_missed: result.is_some(), ..seek.read }),
         }
         None
     }

@@ -236,7 +236,12 @@ impl Store {
 
     /// Reads the current base. Answered by [`StoreEvent::Read`], unless the input is removed first.
     pub fn read(&mut self, request: ReadRequest) {
-        self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
+        self.reads.push_read(Read {
+            load_id: self.find_load_id(request.input),
+            request,
+            base: None,
+            has_missed: false,
+        });
     }
 
     /// Returns `request` with its answer if that needs no waiting, and otherwise acts as `read`.
@@ -251,7 +256,7 @@ impl Store {
             return Some((request, response));
         }
         let CompletedRead { read, layers, result } =
-            self.reads.try_read_cached(Read { load_id, request, base: None }, layers, &self.jobs)?;
+            self.reads.try_read_cached(Read { load_id, request, base: None, has_missed: false }, layers, &self.jobs)?;
         if find_compaction_start(&layers).is_some() {
             self.runnable_inputs.insert(input);
         }
@@ -309,7 +314,7 @@ impl Store {
 
     /// Always answered by [`StoreEvent::BaseRead`].
     pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
-        self.reads.push_read(Read { request, base: Some(base.clone()), load_id: None });
+        self.reads.push_read(Read { request, base: Some(base.clone()), load_id: None, has_missed: false });
     }
 
     /// Brings the base to `version` with `parts`: changes encoded by `livejoin_data::append_change`, in order. Answered
