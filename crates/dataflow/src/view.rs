@@ -63,6 +63,9 @@ pub struct Limits {
     pub skip_gain_min: usize,
     /// The work, in rows, after which a page no longer keeps the rows that its filter rejects in memory.
     pub dense_read_work_max: usize,
+    /// The rows that a merge of several keys keeps of their first responses, per 100 matches that it needs. Tests lower it, so
+    /// that it needs the dropped rows.
+    pub merged_row_percent: usize,
     /// The views of one partition beyond which gateways spread them over more engines. At least 1.
     pub partition_views_max: usize,
 }
@@ -87,6 +90,7 @@ impl Default for Limits {
             shared_work_max: 16_384,
             skip_gain_min: 2,
             dense_read_work_max: if cfg!(test) { 1 } else { 1 << 18 },
+            merged_row_percent: if cfg!(test) { 50 } else { 150 },
             partition_views_max: 4096,
         }
     }

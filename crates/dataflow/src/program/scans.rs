@@ -175,6 +175,7 @@ impl<'a> Compiler<'a> {
                     bounds: demand.bounds.clone(),
                     target: None,
                     dense_work_max: limits.dense_read_work_max,
+                    merged_row_percent: limits.merged_row_percent,
                 };
                 (compile_page_index(index_key, &demand.pattern, &row, limits), Some(page))
             }

@@ -15,7 +15,7 @@ const INBOX: &str = "SELECT c.id, c.body FROM issues i JOIN comments c ON c.issu
 /// The first of `queries` is named `query_0`. User 7 has all issues, and the author of a comment is its id divided by 100.
 fn create_fixture(queries: &[&str]) -> Fixture {
     let queries = queries.iter().enumerate().map(|(index, sql)| format!("-- name: query_{index}\n{sql};\n"));
-    let limits = Limits { slice_rows_max: 1024, ..Limits::default() };
+    let limits = Limits { slice_rows_max: 1024, merged_row_percent: 150, ..Limits::default() };
     let mut fixture = Fixture::new(compile_application(&queries.collect::<String>()), limits);
     fixture.residence = Residence::Stored;
     let issues = (0..ISSUE_COUNT).map(|id| format!("put issues {id} 1 {id} 7 open {id};"));
@@ -46,7 +46,7 @@ fn test_few_keys_per_response_while_a_join_waits() {
 
 #[test]
 fn add_a_filled_row_only_to_the_index_that_was_read() {
-    let read_query = "SELECT project_id, priority FROM issues WHERE assignee_id = :user";
+    let read_query = "SELECT id, project_id, priority FROM issues WHERE assignee_id = :user";
     let other_queries = ["SELECT id FROM issues WHERE project_id = :id", "SELECT id FROM issues WHERE priority = :id"];
     let [bytes, bytes_with_other_indexes] =
         [&[read_query][..], &[read_query, other_queries[0], other_queries[1]]].map(|queries| {
@@ -59,18 +59,18 @@ fn add_a_filled_row_only_to_the_index_that_was_read() {
 
 #[test]
 fn keep_the_first_rows_of_a_merge_and_read_the_others_when_they_are_needed() {
-    let mut fixture = create_fixture(&[&INBOX.replace("LIMIT 4", "LIMIT 2")]);
+    let mut fixture = create_fixture(&[&INBOX.replace("LIMIT 4", "LIMIT 20")]);
     fixture.store.answers_all_starts = true;
-    let view = fixture.subscribe("query_0", "user=7 excluded=-1");
-    assert_eq!(fixture.format_result(view), "599 a; 598 a");
-    let comment_count = fixture.dataflow.get_statistics().row_count - ISSUE_COUNT;
-    assert!(comment_count < ISSUE_COUNT * COMMENTS_PER_ISSUE / 2, "{comment_count} comments");
+    // User 8 has three issues with 20 comments each.
+    let issues = (1000..1003).map(|id| format!("put issues {id} 1 1 8 open 0;"));
+    let comments = (1000..1060).map(|id| format!("put comments {id} 1 {} 1 a;", 1000 + id % 3));
+    fixture.database.commit(&issues.chain(comments).collect::<String>());
+    let view = fixture.subscribe("query_0", "user=8 excluded=0");
+    assert!(fixture.format_result(view).starts_with("1059 a; 1058 a;"));
+    assert_eq!((merge_and_evict(&mut fixture), fixture.store.read_row_count), (3 + 46, 3 + 60));
 
-    merge_and_evict(&mut fixture);
-    fixture.commit(&(100..600).map(|id| format!("delete comments {id};")).collect::<String>());
-    assert_eq!(fixture.format_result(view), "99 a; 98 a");
-    let view = fixture.subscribe("query_0", "user=7 excluded=0");
-    assert_eq!(fixture.format_result(view), "");
+    fixture.commit(&(1002..1060).map(|id| format!("delete comments {id};")).collect::<String>());
+    assert_eq!(fixture.format_result(view), "1001 a; 1000 a");
 }
 
 #[test]

@@ -37,8 +37,8 @@ pub fn permit_unreadable_values(application: &Application) -> Arc<Application> {
 }
 
 /// Checks that `slices` are the consecutive slices of `delta`, or none if it fits one.
-fn check_slices(slices: &[Delta], delta: &Delta) {
-    let slice_length = delta.find_slice_length(&Limits::default());
+fn check_slices(slices: &[Delta], delta: &Delta, limits: &Limits) {
+    let slice_length = delta.find_slice_length(limits);
     let length = slice_length.map_or(0, |_| delta.get_longest_list_length());
     let slice_length = slice_length.unwrap_or(1);
     let starts = (0..length).step_by(slice_length);
@@ -254,6 +254,7 @@ impl Fixture {
 
     pub fn step(&mut self, fuel: usize) -> bool {
         let frontiers = create_frontiers(&self.delivered_records);
+        let limits = *self.dataflow.get_limits();
         let reads_in_step = self.store.immediate_answer_count > 0;
         let sink = &mut |view, event: ViewEvent<'_>| match event {
             ViewEvent::Hydrated { version } => {
@@ -268,7 +269,7 @@ impl Fixture {
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 let subscription = self.subscriptions.get_mut(&view).unwrap();
                 assert!(subscription.hydration_version.is_some());
-                check_slices(&std::mem::take(&mut subscription.slices), delta);
+                check_slices(&std::mem::take(&mut subscription.slices), delta, &limits);
                 // The client fetches its first result after a step that leaves the view with a version.
                 if !subscription.results.is_empty() {
                     subscription.apply_delta(version, previous_checksum, delta, &self.database);

@@ -75,6 +75,8 @@ pub(crate) struct PageDefinition {
     pub target: Option<PageTarget>,
     /// See `Limits::dense_read_work_max`.
     pub dense_work_max: usize,
+    /// See `Limits::merged_row_percent`.
+    pub merged_row_percent: usize,
 }
 
 /// A `TopK` above the scan and above any filters and joins, whose order starts with that of the scan.

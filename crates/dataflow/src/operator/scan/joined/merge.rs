@@ -23,9 +23,6 @@ use crate::operator::scan::page::compute_point;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
 
-/// A merge expects its filter to accept two of this many rows. Tests expect too few, so that it needs the dropped rows.
-const ROWS_PER_TWO_MATCHES: usize = if cfg!(test) { 1 } else { 3 };
-
 /// A right row, and the left rows that it matches.
 pub(super) struct Candidate {
     pub id: RowId,
@@ -195,7 +192,8 @@ impl Merge {
         let key = HashedKey { bytes: &key, hash: pages.left_states[left_slot as usize].key_hash };
         let (start, row_count) =
             read.progress.as_ref().map_or((&self.start, self.row_count), |it| (&it.start, it.row_count));
-        let kept_row_count = self.match_count_max.saturating_mul(ROWS_PER_TWO_MATCHES).div_ceil(2).max(1);
+        let row_percent = definition.page.as_ref().expect("a scan with a left input is paged").merged_row_percent;
+        let kept_row_count = (self.match_count_max.saturating_mul(row_percent) / 100).max(1);
         let merge = Some(MergeDemand { binding: self.binding, kept_row_count });
         let demand = KeyDemand { merge, ..definition.create_demand(pages.index_number, key, row_count) };
         let filled_end = input.arrangement.require_position(demand, start, hasher)?.end;
