@@ -57,6 +57,27 @@ fn add_a_filled_row_only_to_the_index_that_was_read() {
     assert_eq!(bytes, bytes_with_other_indexes);
 }
 
+/// The narrow row lacks the title, so the update appears to keep its entry in the deployed index.
+#[test]
+fn index_the_update_of_a_narrow_row_that_a_later_index_lacks() {
+    let count = "SELECT (SELECT count(*) FROM issues i WHERE i.assignee_id = u.id) FROM users u WHERE u.id = :user";
+    let queries = format!("-- name: count\n{count};\n-- name: titles\nSELECT title FROM issues WHERE id = :id;\n");
+    let mut fixture = Fixture::new(compile_application(&queries), Limits::default());
+    fixture.residence = Residence::Stored;
+    let issues: String = (1..4).map(|id| format!("put issues {id} 1 1 7 open 0 title_{id};")).collect();
+    fixture.database.commit(&(issues + "put users 7 1"));
+    fixture.subscribe("count", "user=8");
+    let page = "-- name: page\nSELECT title FROM issues WHERE assignee_id = :user ORDER BY title DESC LIMIT 1;";
+    fixture.application = compile_application(&(queries + page));
+    fixture.dataflow.set_application(fixture.application.clone());
+    fixture.subscribe("page", "user=8");
+    fixture.subscribe("count", "user=7");
+
+    fixture.commit("put issues 1 1 1 7 open 0 NULL");
+    let view = fixture.subscribe("page", "user=7");
+    assert_eq!(fixture.format_result(view), "NULL");
+}
+
 #[test]
 fn keep_the_first_rows_of_a_merge_and_read_the_others_when_they_are_needed() {
     let mut fixture = create_fixture(&[&INBOX.replace("LIMIT 4", "LIMIT 20")]);
