@@ -472,8 +472,14 @@ impl Engine {
             writer_status: reader.get_writer_status(),
             probes: &reader.probes,
         };
-        let (batch_count, batch_deadline) =
-            gateways.send_batches(environment, published, &availability.report, contact, create_context);
+        let (batch_count, batch_deadline) = gateways.send_batches(
+            environment,
+            published,
+            &availability.report,
+            contact,
+            self.fetches.lacks_idle_time(now),
+            create_context,
+        );
         self.metrics.batches.inc_by(batch_count);
         batch_deadline.into_iter().chain(published.get_deadline()).min()
     }

@@ -502,6 +502,7 @@ impl Gateways {
         published: &PublishedFrontier,
         availability_report: &AvailabilityReport,
         LogContact { is_following_log, writer_status, probes }: LogContact<'_>,
+        lacks_idle_time: bool,
         create_context: impl Fn() -> LogContext,
     ) -> (u64, Option<Instant>) {
         let (now, frontier) = (environment.get_time(), published.frontier);
@@ -540,6 +541,7 @@ impl Gateways {
                 is_streaming,
                 is_following_log,
                 writer_status,
+                lacks_idle_time,
             };
             environment.send_message(*id, ViewResponse::Batch(batch).into());
             if link.window.record_sent_bytes(std::mem::take(&mut link.windowed_bytes), now) {

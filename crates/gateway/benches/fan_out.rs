@@ -95,6 +95,7 @@ impl Driver {
             frontier,
             exceptions: vec![],
             is_streaming: false,
+            lacks_idle_time: false,
             is_following_log: true,
             writer_status: None,
         }))

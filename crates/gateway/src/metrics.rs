@@ -34,6 +34,7 @@ pub struct GatewayMetrics {
     pub suspensions: Counter,
     pub promotions: Counter,
     pub moved_views: Counter,
+    pub shared_views: Counter,
     pub engine_failures: Counter,
     pub broken_chains: Counter,
     pub frontier_violations: Counter,
@@ -76,6 +77,7 @@ impl GatewayMetrics {
             suspensions, "Subscriptions detached because their connection was blocked or stalled";
             promotions, "Standbys that were asked to continue a view";
             moved_views, "Views moved between engines that both have a link";
+            shared_views, "Views that were first fetched from the second replica, because the first was saturated";
             engine_failures, "Times that a healthy engine's link closed, went silent or fell behind";
             broken_chains, "Gaps and duplicates detected in the batches and deltas of engines";
             frontier_violations, "Changes received at or below a promised frontier";

@@ -194,6 +194,9 @@ pub struct ViewBatch {
     pub is_following_log: bool,
     /// As the engine's log servers report it.
     pub writer_status: Option<WriterStatus>,
+    /// First results and resumes have recently kept the engine's thread busy without a pause.
+    #[serde(with = "Since::<13>")]
+    pub lacks_idle_time: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

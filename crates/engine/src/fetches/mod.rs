@@ -98,6 +98,11 @@ impl Fetches {
         self.table.get_queue().get_new_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
+    /// See `ViewBatch::lacks_idle_time`.
+    pub fn lacks_idle_time(&self, now: Instant) -> bool {
+        self.standby_gate.lacks_idle_time(now)
+    }
+
     /// Yields the fetches that may need an input that is not loaded, starting with those that wait for one.
     pub fn iter_blocked_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
         self.table.iter_blocked_fetches()
@@ -131,7 +136,7 @@ impl Fetches {
 
     /// Advances a bounded number of fetches. Returns whether that may have left work that `get_deadline` does not see.
     pub fn poll(&mut self, context: &mut FetchContext<'_>) -> bool {
-        self.standby_gate.record_poll();
+        self.standby_gate.record_poll(context.environment.get_time());
         self.apply_events(context);
         let has_past_work = self.poll_past_results(context);
         let mut attempt_count = self.serve_encoder(context);
@@ -289,7 +294,11 @@ impl Fetches {
         let is_standby_turn = self.table.get_queue().get_new_count() == 0;
         let attempt_count_max = match is_standby_turn {
             true => self.standby_gate.get_start_count_max(context.replica.dataflow.has_woken_instances()),
-            false => ATTEMPT_COUNT_MAX,
+            false => {
+                // A fetch that waits for a slot counts too.
+                self.standby_gate.record_served_attempt();
+                ATTEMPT_COUNT_MAX
+            }
         };
         let free_slot_count = self.table.count_free_slots(slot_count, context.environment.get_time());
         let start_count_max = free_slot_count.min(attempt_count_max);

@@ -12,6 +12,7 @@ mod known_log;
 mod links;
 mod moves;
 mod prefetch;
+mod sharing;
 mod slot_usage;
 mod views;
 
@@ -31,6 +32,7 @@ use self::links::{CloseCause, Health, LinkSet};
 pub(crate) use self::links::{EngineContact, Wait};
 use self::moves::{Moves, leave_failed_engine, move_slow_transfers};
 use self::prefetch::{prefetch_cursors, prefetch_deltas};
+use self::sharing::{Sharing, share_fetches};
 use self::views::ViewTable;
 use crate::catalog::ViewSpec;
 use crate::subjects::Subjects;
@@ -51,6 +53,7 @@ pub(crate) struct Engines {
     views: ViewTable,
     cursors: CursorTable,
     moves: Moves,
+    sharing: Sharing,
     woken_connections: Vec<ConnectionId>,
     config: GatewayConfig,
     metrics: GatewayMetrics,
@@ -66,6 +69,7 @@ impl Engines {
             views: ViewTable::default(),
             cursors: CursorTable::default(),
             moves: Moves::default(),
+            sharing: Sharing::default(),
             woken_connections: Vec::new(),
             config,
             metrics,
@@ -216,11 +220,19 @@ impl Engines {
         let mut moves = std::mem::take(&mut self.moves);
         moves.route_views(environment, self);
         self.moves = moves;
+        self.send_fetches(environment);
+        if self.sharing.start_due_review(&self.links, environment.get_time()) {
+            share_fetches(self);
+            self.send_fetches(environment);
+        }
+        self.links.send_requests(environment);
+        self.moves.has_unreviewed_views()
+    }
+
+    fn send_fetches(&mut self, environment: &mut dyn Environment) {
         let fetch_count =
             self.views.send_fetches(environment, &mut self.links, self.config.max_fetches_in_flight.into());
         self.metrics.fetches.inc_by(fetch_count as u64);
-        self.links.send_requests(environment);
-        self.moves.has_unreviewed_views()
     }
 
     /// Yields the connections that may be able to advance, possibly more than once each.

@@ -203,6 +203,7 @@ impl Moves {
             // After a restart of both replicas, the first to return would otherwise keep the fetches of the other.
             let should_move = route_health <= engines.links.get_engine_health(source).min(Health::Recovering)
                 && view.get_refusing_link() != Some(target)
+                && !(view.is_shared() && is_source_working)
                 && is_link_usable(engines, key, target, now);
             if should_move {
                 engines.get_readers(key).reopen_view(None);

@@ -18,7 +18,7 @@ fn start_cluster(budget_bytes: usize) -> (Cluster, MemoryPool) {
     (cluster, pool)
 }
 
-fn connect_subject(cluster: &mut Cluster, claims: Value) -> usize {
+pub fn connect_subject(cluster: &mut Cluster, claims: Value) -> usize {
     let client = cluster.open_client();
     cluster.send_text(client, &json!({"type": "hello", "token": sign_token(claims)}).to_string());
     client

@@ -27,6 +27,8 @@ pub struct EngineLink {
     pub standbys: LinkStandbys,
     pub fetches: FetchQueue,
     pub progress: EngineProgress,
+    /// As in the newest batch.
+    pub lacks_idle_time: bool,
     address: Address,
     /// Established by the first context that the gateway accepts.
     health: LinkHealth,
@@ -53,6 +55,7 @@ impl EngineLink {
             standbys: LinkStandbys::default(),
             fetches: FetchQueue::default(),
             progress: EngineProgress::new(now),
+            lacks_idle_time: false,
             address: address.clone(),
             health: LinkHealth::new(id, LinkKind::ViewFeed, now),
             context_version: None,
@@ -122,6 +125,7 @@ impl EngineLink {
     /// Must follow the events of `batch`. Adds the connections whose wait is over to `woken_connections`.
     pub fn finish_batch(&mut self, batch: &ViewBatch, now: Instant, woken_connections: &mut Vec<ConnectionId>) {
         self.health.record_message(now);
+        self.lacks_idle_time = batch.lacks_idle_time;
         self.progress.record_log_contact(batch.is_following_log, now);
         if self.frontier.finish_batch(batch, woken_connections) {
             self.progress.record_advance(now);

@@ -114,6 +114,8 @@ pub struct FetchQueue {
     /// Randomly seeded, because clients may choose their subject. Never iterated.
     tenants: HashMap<Arc<str>, TenantFetches>,
     admitted: PriorityQueue,
+    /// Those of `fetches` that are not sent.
+    queued_ids: BTreeSet<u64>,
     /// The time at which each fetch in flight was sent.
     sent_times: BTreeMap<u64, Instant>,
     /// The unanswered fetches that no longer count as in flight. Never iterated.
@@ -122,11 +124,16 @@ pub struct FetchQueue {
 
 impl FetchQueue {
     pub fn get_queued_count(&self) -> usize {
-        self.fetches.len() - self.sent_times.len()
+        self.queued_ids.len()
     }
 
     pub fn get_sent_count(&self) -> usize {
         self.sent_times.len()
+    }
+
+    /// Yields the views of the fetches that are not sent, the newest first.
+    pub fn iter_newest_views(&self) -> impl Iterator<Item = ViewKey> {
+        self.queued_ids.iter().rev().map(|request_id| self.fetches[request_id].view)
     }
 
     pub fn push_fetch(&mut self, request_id: u64, fetch: QueuedFetch) {
@@ -138,12 +145,14 @@ impl FetchQueue {
             tenant.waiting.push_request(request_id, &fetch);
         }
         self.fetches.insert(request_id, fetch);
+        self.queued_ids.insert(request_id);
     }
 
     /// Forgets an answered or cancelled fetch, and admits the next one of its tenant.
     pub fn remove_fetch(&mut self, request_id: u64) {
         self.expired_ids.remove(&request_id);
         let Some(fetch) = self.fetches.remove(&request_id) else { return };
+        self.queued_ids.remove(&request_id);
         let tenant = self.tenants.get_mut(&fetch.tenant).expect("a fetch's tenant is listed");
         if tenant.waiting.remove_request(request_id, &fetch) {
             return;
@@ -160,6 +169,7 @@ impl FetchQueue {
     /// Returns the request id and the view of the next fetch, which is then in flight.
     pub fn send_fetch(&mut self, now: Instant) -> Option<(u64, ViewKey)> {
         let request_id = self.admitted.pop_request()?;
+        self.queued_ids.remove(&request_id);
         self.sent_times.insert(request_id, now);
         Some((request_id, self.fetches[&request_id].view))
     }
@@ -217,6 +227,6 @@ mod tests {
         assert_eq!(send_fetches(&mut queue, start, 128), Vec::from_iter(35..67));
         (0..=10_000).for_each(|request_id| queue.remove_fetch(request_id));
         assert!(queue.tenants.is_empty() && queue.fetches.is_empty() && queue.sent_times.is_empty());
-        assert!(queue.expired_ids.is_empty());
+        assert!(queue.expired_ids.is_empty() && queue.queued_ids.is_empty());
     }
 }

@@ -44,6 +44,8 @@ pub struct View {
     has_left_congested_link: bool,
     /// The link whose engine had no memory for its previous opening. The current one avoids it until it has an answer.
     refusing_link: Option<LinkKey>,
+    /// Whether its opening was created by [sharing](super::sharing).
+    is_shared: bool,
 }
 
 impl View {
@@ -82,6 +84,19 @@ impl View {
 
     pub fn get_refusing_link(&self) -> Option<LinkKey> {
         self.refusing_link
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// Returns whether no engine works on the view, and it has been neither refused nor shared.
+    pub fn is_shareable(&self) -> bool {
+        self.get_head().is_none()
+            && !self.fetches.has_sent_fetch()
+            && self.standbys.is_empty()
+            && self.refusing_link.is_none()
+            && !self.is_shared
     }
 
     /// Returns the view and the minimum version of a pending fetch.
@@ -182,6 +197,7 @@ impl ViewTable {
                 fetches: ViewFetches::default(),
                 has_left_congested_link: false,
                 refusing_link: None,
+                is_shared: false,
             })
         })
     }
@@ -226,11 +242,17 @@ impl ViewTable {
         self.queue_fetches(links, key);
     }
 
+    pub fn open_shared_view(&mut self, links: &mut LinkSet, key: ViewKey, link: LinkKey) {
+        self.open_view(links, key, link);
+        self.views[key].is_shared = true;
+    }
+
     /// Closes the opening of a view that has no attached cursors and no fetches on its link.
     pub fn close_view(&mut self, links: &mut LinkSet, key: ViewKey) {
         if let Some(opening) = self.views[key].opening.take() {
             opening.close_on_link(links);
             self.views[key].refusing_link = None;
+            self.views[key].is_shared = false;
         }
     }
 

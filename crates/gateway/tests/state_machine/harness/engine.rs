@@ -28,6 +28,8 @@ pub struct Engine {
     pub is_cut_off: bool,
     /// The engine follows the log, and answers no fetch.
     pub is_cold: bool,
+    /// The engine reports that fetches saturate it.
+    pub lacks_idle_time: bool,
     /// The engine refuses links.
     pub is_down: bool,
     /// The engine ends the views that a fork changes, as if its history were too short.
@@ -196,6 +198,7 @@ impl MockLink {
                 frontier,
                 exceptions,
                 is_streaming: self.is_streaming,
+                lacks_idle_time: engine.lacks_idle_time,
                 is_following_log: !engine.is_cut_off,
                 writer_status: upstream.get_writer_status().filter(|_| !engine.is_cut_off),
             }));

@@ -283,10 +283,14 @@ impl Cluster {
         }
     }
 
+    pub fn find_partition(&self, list_id: i64) -> livejoin_data::PartitionId {
+        let query = self.log.get_head().application.get_query("items").unwrap();
+        query.get_partition(&log::encode_parameters(query, list_id))
+    }
+
     /// Returns the engine that serves a list while all are healthy.
     pub fn find_engine(&self, list_id: i64) -> usize {
-        let query = self.log.get_head().application.get_query("items").unwrap();
-        let partition = query.get_partition(&log::encode_parameters(query, list_id));
+        let partition = self.find_partition(list_id);
         Placement::new(&self.members).get_replicas(partition).next().unwrap().address.parse().unwrap()
     }
 
