@@ -71,6 +71,9 @@ impl Reduce {
     fn mark_dirty(&mut self, group: Slot) {
         if !std::mem::replace(&mut get_or_grow(&mut self.groups, group).is_dirty, true) {
             self.dirty_groups.push(group);
+            // `flush_group` reads both.
+            let key = self.directory.as_ref().map(|directory| &directory.keys[group as usize].values);
+            key.into_iter().chain([&self.groups[group as usize].output]).flatten().for_each(StoredRow::prefetch);
         }
         let aggregates = &self.definition.aggregates;
         let mut new_states = aggregates.iter().cycle().map(AggregateDefinition::create_state);
@@ -201,7 +204,10 @@ impl GroupDirectory {
     }
 
     fn ensure_group(&mut self, binding: Slot, id: RowId, key: &[u8]) -> Slot {
-        let is_match = |group: Slot| self.keys[group as usize].binding == binding && self.get_key(group) == key;
+        let is_match = |group: Slot| {
+            let GroupKey { id: group_id, binding: group_binding, .. } = self.keys[group as usize];
+            (group_binding, group_id) == (binding, id)
+        };
         self.index.find(hash_row_id(binding, id), is_match).unwrap_or_else(|| {
             let group = self.slots.allocate_slot();
             let values = Some(StoredRow::new(key, &[]));
