@@ -211,6 +211,23 @@ impl StoredRow {
         bytes.map_or_else(|| self.find_unindexed_columns(columns), Row::new)
     }
 
+    /// Returns a bit for each column that may differ in `other`. The columns that either row does not index count together.
+    #[inline]
+    pub fn compare_columns(&self, other: &Self) -> u64 {
+        let (mut bits, mut column, mut compared_bytes) = (0, 0, [0; 2]);
+        while let [Some(left), Some(right)] = [self, other].map(|row| row.get_indexed_columns(column..column + 1)) {
+            bits |= u64::from(!are_bytes_equal(left, right)) << column;
+            compared_bytes = [compared_bytes[0] + left.len(), compared_bytes[1] + right.len()];
+            column += 1;
+        }
+        let [left, right] = [self, other].map(|row| row.get_values().as_bytes());
+        if are_bytes_equal(&left[compared_bytes[0]..], &right[compared_bytes[1]..]) {
+            bits
+        } else {
+            bits | u64::MAX << column
+        }
+    }
+
     #[inline]
     pub fn get_allocated_bytes(&self) -> usize {
         let offsets = self.get_column_offsets();

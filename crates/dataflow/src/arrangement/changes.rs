@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::changed_keys::ChangedKey;
 use super::index::SlotChange;
-use super::{Arrangement, RecordId, Update};
+use super::{Arrangement, ChangedColumns, RecordId, Update};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element, prefetch_value};
 use crate::hash::{KeyHash, KeyedHasher};
@@ -83,10 +83,8 @@ impl ChangeBatch {
             let old = slot.map(|slot| arrangement.get_row(slot));
             let is_unknown = || arrangement.residency.as_ref().is_some_and(|it| it.is_row_unknown(hash));
             let is_unresolved = old.map_or_else(is_unknown, StoredRow::is_narrow);
-            let is_unchanged = match (old, &new) {
-                (Some(old), Some(new)) => are_bytes_equal(old.get_values().as_bytes(), new.get_values().as_bytes()),
-                (old, new) => old.is_none() && new.is_none(),
-            };
+            let changed_columns = ChangedColumns::compare_rows(old, new.as_ref());
+            let is_unchanged = changed_columns.is_empty() || (old.is_none() && new.is_none());
             if is_unchanged && !is_unresolved {
                 continue;
             }
@@ -100,9 +98,9 @@ impl ChangeBatch {
                     residency.record_unresolved_delete(cursor, key);
                 }
             }
-            let old =
-                has_row.then(|| arrangement.replace_row(slot, hash as u32, new.as_ref(), hasher, &mut self.buffer));
-            let update = Update { position, old: old.flatten(), new };
+            let change = (new.as_ref(), changed_columns);
+            let old = has_row.then(|| arrangement.change_row(slot, hash as u32, change, hasher, &mut self.buffer));
+            let update = Update { position, old: old.flatten(), new, changed_columns };
             let is_stored = arrangement.residency.is_some();
             history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update, is_stored));
         }
@@ -163,6 +161,19 @@ impl Arrangement {
         hasher: &KeyedHasher,
         buffer: &mut Vec<u8>,
     ) -> Option<StoredRow> {
+        self.change_row(existing_slot, hash, (new, ChangedColumns::ALL), hasher, buffer)
+    }
+
+    /// As `replace_row`, but visits only the indexes that `changed_columns` may affect.
+    #[inline]
+    fn change_row(
+        &mut self,
+        existing_slot: Option<Slot>,
+        hash: u32,
+        (new, changed_columns): (Option<&StoredRow>, ChangedColumns),
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) -> Option<StoredRow> {
         let slot = existing_slot.unwrap_or_else(|| self.slots.allocate_slot());
         let old = std::mem::replace(get_or_grow(&mut self.rows, slot), new.cloned());
         if old.is_none() {
@@ -172,7 +183,10 @@ impl Arrangement {
             self.slots.free_slot(slot);
         }
         let change = SlotChange { slot, old: old.as_ref(), rows: &self.rows };
-        self.indexes.iter_mut().flatten().for_each(|index| index.replace_row(change, hasher, buffer));
+        let indexes = self.indexes.iter_mut().flatten();
+        for index in indexes.filter(|index| changed_columns.may_affect(index.definition.get_column_mask())) {
+            index.replace_row(change, hasher, buffer);
+        }
         let [old_bytes, new_bytes] = [old.as_ref(), new].map(|row| row.map_or(0, StoredRow::get_allocated_bytes));
         self.set_row_bytes(self.row_bytes - old_bytes + new_bytes);
         old

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use livejoin_progress::Version;
 
+use super::{ChangedColumns, ColumnMask};
 use crate::collections::prefetch_address;
 use crate::stored_row::StoredRow;
 
@@ -16,6 +17,7 @@ pub(crate) struct Update {
     pub position: u64,
     pub old: Option<StoredRow>,
     pub new: Option<StoredRow>,
+    pub changed_columns: ChangedColumns,
 }
 
 impl Update {
@@ -134,6 +136,12 @@ impl History {
     #[inline]
     pub fn get_update(&self, cursor: Cursor) -> &Update {
         &self.updates[(cursor - self.start) as usize]
+    }
+
+    /// Yields those of `updates` that may concern a reader of `columns`.
+    #[inline]
+    pub fn iter_relevant_updates(&self, updates: Range<Cursor>, columns: ColumnMask) -> impl Iterator<Item = &Update> {
+        updates.map(|cursor| self.get_update(cursor)).filter(move |update| update.changed_columns.may_affect(columns))
     }
 
     /// Starts loading the newest updates, and what `append_update` writes.

@@ -31,6 +31,8 @@ pub(crate) struct IndexDefinition {
     order: RowOrder,
     /// Everything that `filter` and `order` read.
     columns: ColumnSet,
+    /// Those and the columns of `key`.
+    column_mask: ColumnMask,
     /// A key with more rows than this becomes large, and one with under a quarter becomes small.
     pub small_key_rows_max: usize,
     /// Bounds the time that it takes to add the rows of one response from a store.
@@ -56,6 +58,7 @@ impl IndexDefinition {
             if order.0.is_empty() { 2 * limits.slice_rows_max } else { limits.slice_rows_max / 4 + 2 };
         Self {
             fingerprint: compute_fingerprint(&key, filter.as_ref(), &order),
+            column_mask: key.list_columns().into_iter().map(|it| it as usize).chain(columns.iter().copied()).collect(),
             key,
             filter,
             order,
@@ -74,9 +77,9 @@ impl IndexDefinition {
     }
 
     /// Returns the columns that determine the entry of a row.
+    #[inline]
     pub fn get_column_mask(&self) -> ColumnMask {
-        let key_columns = self.key.list_columns().into_iter().map(|column| column as usize);
-        key_columns.chain(self.columns.iter_columns()).collect()
+        self.column_mask
     }
 
     pub fn has_all_rows(&self) -> bool {

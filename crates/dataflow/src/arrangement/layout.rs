@@ -14,6 +14,8 @@ pub(crate) struct Layout {
     is_column_used: Vec<bool>,
     /// The same columns.
     column_mask: ColumnMask,
+    /// Those and the columns of `indexes`.
+    read_columns: ColumnMask,
     indexes: Vec<Arc<IndexDefinition>>,
     /// The columns that counts read. `None` if no plan has a count of this table.
     counted_columns: Option<ColumnMask>,
@@ -24,9 +26,16 @@ impl Layout {
         columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
         index.key.list_columns().into_iter().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
         self.column_mask = self.iter_used_columns().collect();
+        self.read_columns = self.read_columns.unite_with(self.column_mask).unite_with(index.get_column_mask());
         if !self.indexes.contains(index) {
             self.indexes.push(index.clone());
         }
+    }
+
+    /// An update that keeps these columns concerns no scan or lookup.
+    #[inline]
+    pub fn get_read_columns(&self) -> ColumnMask {
+        self.read_columns
     }
 
     pub fn add_count(&mut self, columns: ColumnMask) {

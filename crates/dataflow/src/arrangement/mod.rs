@@ -5,6 +5,7 @@
 //! slot, about 14 bytes in the primary index, and 8 bytes per secondary index plus about 14 per distinct key. A
 //! row of a large key costs about 64 more in that index.
 
+mod changed_columns;
 mod changed_keys;
 mod changes;
 mod filled_keys;
@@ -34,6 +35,7 @@ use livejoin_progress::Version;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+pub(crate) use self::changed_columns::ChangedColumns;
 pub(crate) use self::changes::ChangeBatch;
 pub(crate) use self::filled_keys::PositionRange;
 pub(crate) use self::history::{Cursor, History, RecordId, Update};

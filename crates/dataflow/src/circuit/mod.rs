@@ -376,7 +376,7 @@ impl Circuit {
         }
         let (Resources { arrangements, buffers, hasher, .. }, mut work) = (resources, 0);
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
-            let arrangement = &mut arrangements[input.arrangement];
+            let (arrangement, columns) = (&mut arrangements[input.arrangement], definition.layout.get_read_columns());
             while work < self.chunk_length && !input.pending.is_empty() {
                 if let Some(instance) = input.watcher.filter(|_| input.get_next_batch() != input.pending) {
                     let next_update = arrangement.find_watched_update(instance, input.pending.clone(), hasher);
@@ -385,7 +385,7 @@ impl Circuit {
                 let batch = input.get_next_batch();
                 input.pending.start = batch.end;
                 // The rows of a large record have left the cache since they were applied.
-                for update in input.get_next_batch().map(|cursor| arrangement.history.get_update(cursor)) {
+                for update in arrangement.history.iter_relevant_updates(input.get_next_batch(), columns) {
                     for row in [&update.old, &update.new].into_iter().flatten() {
                         row.prefetch();
                         row.prefetch_later_columns();
@@ -398,7 +398,7 @@ impl Circuit {
                     let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
                     let previous_length = output.len();
                     let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
-                    let updates = batch.clone().map(|cursor| arrangement.history.get_update(cursor));
+                    let updates = arrangement.history.iter_relevant_updates(batch.clone(), columns);
                     match step.kind {
                         StepKind::Scan(scan) => {
                             let (scan, later_scans) = self.scans[scan..].split_first_mut().expect("the scan exists");

@@ -52,8 +52,8 @@ impl Circuit {
         resources: &mut Resources,
     ) {
         for (input, definition) in self.inputs.iter().zip(&self.program.inputs) {
-            for cursor in input.get_next_batch() {
-                let update = resources.arrangements[input.arrangement].history.get_update(cursor);
+            let history = &resources.arrangements[input.arrangement].history;
+            for update in history.iter_relevant_updates(input.get_next_batch(), definition.layout.get_read_columns()) {
                 // Most updates keep their keys.
                 let Some(row) = update.new.as_ref().or(update.old.as_ref()) else { continue };
                 let mut hash_key = |key: &IndexKey| key.hash_row(row, &resources.hasher, &mut resources.buffers.bytes);

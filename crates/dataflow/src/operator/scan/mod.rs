@@ -292,7 +292,7 @@ impl Scan {
     pub fn apply_update(&mut self, update: &Update, context: &mut Context<'_>) -> usize {
         let (old, new) = (update.old.as_ref(), update.new.as_ref());
         if old.is_some_and(StoredRow::is_narrow) {
-            return self.apply_update(&Update { position: update.position, old: None, new: new.cloned() }, context);
+            return self.apply_update(&Update { old: None, new: new.cloned(), ..*update }, context);
         }
         let mut is_same_route = false;
         if let Some((old, new)) = old.zip(new) {
