@@ -18,8 +18,8 @@ use livejoin_protocol::timing::STALENESS_THRESHOLD;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Further tabs of a partition are spread over all gateways. This bounds a partition's share of its home's load, and the
-/// fan-out of one commit to about a millisecond.
-const HOME_CONNECTION_COUNT_MAX: usize = 128;
+/// fan-out of one commit to about 2 ms. Each such tab can cost its engine one more message per record (journal/steady-state.md).
+const HOME_CONNECTION_COUNT_MAX: usize = 256;
 
 /// A new tab moves to its home, and on from there if that is full.
 const MOVE_COUNT_MAX: u32 = 2;
