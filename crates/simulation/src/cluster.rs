@@ -385,6 +385,7 @@ fn create_small_store_config() -> StoreConfig {
         small_layer_bytes_max: 256,
         merged_bytes_max: 2048,
         large_row_count_min: 5,
+        compressed_row_count_min: 60,
         manifest_interval: Duration::from_millis(100),
         ..StoreConfig::default()
     }

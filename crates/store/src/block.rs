@@ -1,6 +1,7 @@
 //! Sequences of keys and values.
 //!
-//! An entry is `varint(key length) varint(value length) key value`. A block on disk is a zero byte and the entries.
+//! An entry is `varint(key length) varint(value length) key value`. A block on disk is a zero byte and the entries, or a
+//! [compressed leaf](crate::symbol_table).
 //! Protocol version 12 also wrote `varint(length of the entries)` and the entries in LZ4's block format.
 
 use std::borrow::Cow;
@@ -95,16 +96,13 @@ impl Block {
     }
 
     #[inline]
-    pub fn push_entry(&mut self, Entry { key, value }: Entry<'_>) {
-        append_varint(&mut self.bytes, key.len());
-        append_varint(&mut self.bytes, value.len());
+    pub fn push_entry(&mut self, entry: Entry<'_>) {
+        append_entry(&mut self.bytes, entry);
         self.spans.push(EntrySpan {
-            key_start: self.bytes.len(),
-            key_length: key.len().try_into().expect("a key is shorter than 4 GiB"),
-            value_length: value.len().try_into().expect("a row is shorter than 4 GiB"),
+            key_start: self.bytes.len() - entry.key.len() - entry.value.len(),
+            key_length: entry.key.len().try_into().expect("a key is shorter than 4 GiB"),
+            value_length: entry.value.len().try_into().expect("a row is shorter than 4 GiB"),
         });
-        self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value);
     }
 
     pub fn sort_entries(&mut self) {
@@ -155,6 +153,14 @@ impl Block {
     pub fn get_allocated_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.capacity() + self.spans.capacity() * size_of::<EntrySpan>()
     }
+}
+
+#[inline]
+pub(crate) fn append_entry(output: &mut Vec<u8>, Entry { key, value }: Entry<'_>) {
+    append_varint(output, key.len());
+    append_varint(output, value.len());
+    output.extend_from_slice(key);
+    output.extend_from_slice(value);
 }
 
 #[inline]

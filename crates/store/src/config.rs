@@ -27,6 +27,8 @@ pub struct StoreConfig {
     pub merged_bytes_max: u64,
     /// A layer with this many rows lists their ids, and a merge of as many changes looks up which of them replace a row.
     pub large_row_count_min: u64,
+    /// A bottom layer with this many rows is compressed. A symbol table takes as long to compute as 2,000 rows to compress.
+    pub compressed_row_count_min: u64,
     /// How long a version stays readable after a merge has replaced its base.
     pub retention: Duration,
     /// Of the bases that are replaced within this time, only the first is kept. A reader of a later version applies more
@@ -56,6 +58,7 @@ impl Default for StoreConfig {
             small_layer_bytes_max: 32 << 10,
             merged_bytes_max: 16 << 20,
             large_row_count_min: 16_384,
+            compressed_row_count_min: 2048,
             retention: Duration::from_secs(330),
             old_base_interval: Duration::from_secs(15),
             adoption_timeout: Duration::from_secs(3600),

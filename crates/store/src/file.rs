@@ -15,10 +15,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::block::Block;
 use crate::error::Result;
+use crate::symbol_table::{CompressedLeaf, LeafEncoder, ValueDecoder};
 use crate::{StoreConfig, StoreError, StoreMetrics};
 
-/// Covers all files of a store. Those of another version are deleted.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Covers all files of a store.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+/// The files of any other version are deleted. Version 2 has no `CompressedLeaf`.
+pub(crate) const READABLE_FORMAT_VERSIONS: [u32; 2] = [2, FORMAT_VERSION];
 const MAGIC: &[u8; 4] = b"LJSR";
 const FILE_NAME_PREFIX: &str = "runs-";
 const WRITE_CHUNK_BYTES: usize = 1 << 20;
@@ -162,7 +165,9 @@ impl RunFile {
         self.read_range(&*self.open_reader(context)?, pointer.offset, &mut bytes, context)?;
         self.metrics.block_reads.inc();
         let mut block = Block::default();
-        self.decode_block(pointer, &bytes, &mut block)?;
+        block
+            .decode(self.verify_block(pointer, &bytes)?)
+            .ok_or_else(|| self.create_corruption_error(pointer.offset))?;
         let block = Arc::new(block);
         context.shared.cache.insert(address, block.clone());
         Ok(block)
@@ -211,11 +216,6 @@ impl RunFile {
         let verified = bytes.get(..pointer.length as usize).filter(|bytes| xxh3_64(bytes) == pointer.checksum);
         verified.ok_or_else(|| self.create_corruption_error(pointer.offset))
     }
-
-    /// `bytes` start at the block, and may extend beyond it.
-    fn decode_block(&self, pointer: BlockPointer, bytes: &[u8], block: &mut Block) -> Result<()> {
-        block.decode(self.verify_block(pointer, bytes)?).ok_or_else(|| self.create_corruption_error(pointer.offset))
-    }
 }
 
 impl Drop for RunFile {
@@ -236,6 +236,7 @@ pub(crate) struct ReadAheadBuffer {
     /// The range of the file with which `bytes` start.
     range: Range<u64>,
     bytes: Vec<u8>,
+    decoder: Option<Box<ValueDecoder>>,
 }
 
 impl ReadAheadBuffer {
@@ -258,13 +259,22 @@ impl ReadAheadBuffer {
             self.range = pointer.offset..end;
             file.read_range(&*file.open_reader(context)?, pointer.offset, &mut self.bytes[..length], context)?;
         }
-        file.decode_block(pointer, &self.bytes[(pointer.offset - self.range.start) as usize..], block)
+        let bytes = file.verify_block(pointer, &self.bytes[(pointer.offset - self.range.start) as usize..])?;
+        let result = match CompressedLeaf::parse(bytes) {
+            Some(leaf) => {
+                ValueDecoder::get_or_load(&mut self.decoder, file, leaf.symbol_table, context)?.decode_leaf(leaf, block)
+            }
+            None => block.decode(bytes),
+        };
+        result.ok_or_else(|| file.create_corruption_error(pointer.offset))
     }
 }
 
 pub(crate) struct FileWriter<'a> {
     pub file: Arc<RunFile>,
     pub context: JobContext<'a>,
+    /// Compresses leaves while it is present. A file has at most one.
+    pub leaf_encoder: Option<LeafEncoder>,
     written_bytes: u64,
     buffer: Vec<u8>,
 }
@@ -273,15 +283,32 @@ impl<'a> FileWriter<'a> {
     pub fn new(context: JobContext<'a>) -> Self {
         let number = context.shared.next_file_number.fetch_add(1, Ordering::Relaxed);
         let buffer = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        Self { file: Arc::new(RunFile::new(number, context.shared)), context, written_bytes: 0, buffer }
+        Self {
+            file: Arc::new(RunFile::new(number, context.shared)),
+            context,
+            leaf_encoder: None,
+            written_bytes: 0,
+            buffer,
+        }
     }
 
     pub fn append_block(&mut self, block: &Block) -> Result<BlockPointer> {
+        self.append_bytes(|file| block.encode(&mut file.buffer))
+    }
+
+    pub fn append_leaf(&mut self, leaf: &Block) -> Result<BlockPointer> {
+        self.append_bytes(|file| match &mut file.leaf_encoder {
+            Some(encoder) => encoder.encode_leaf(leaf, &mut file.buffer),
+            None => leaf.encode(&mut file.buffer),
+        })
+    }
+
+    fn append_bytes(&mut self, extend_buffer: impl FnOnce(&mut Self)) -> Result<BlockPointer> {
         if self.buffer.len() >= WRITE_CHUNK_BYTES {
             self.flush_buffer()?;
         }
         let start = self.buffer.len();
-        block.encode(&mut self.buffer);
+        extend_buffer(self);
         let bytes = &self.buffer[start..];
         Ok(BlockPointer {
             offset: self.written_bytes + start as u64,

@@ -14,10 +14,12 @@ use crate::file::{BlockPointer, JobContext};
 use crate::key_filter::KeyFilter;
 use crate::layout::get_key_prefix;
 use crate::run::{Child, Run};
+use crate::symbol_table::{CompressedLeaf, ValueDecoder};
 
 const WINDOW_BYTES_MAX: u64 = 64 << 10;
 /// Copying this many bytes that no key needs costs about as much as a second system call.
-const GAP_BYTES_MAX: u64 = 4 << 10;
+const GAP_BYTES_MAX: u64 = 2 << 10;
+const DECODED_BYTES_PER_FUEL: usize = 64;
 
 /// Where the read of one index key starts.
 #[derive(Clone, Copy)]
@@ -52,6 +54,7 @@ struct Leaf {
     entries: Range<usize>,
     /// The start of the first entry that the cursor has not passed.
     position: usize,
+    has_compressed_values: bool,
 }
 
 pub(crate) struct KeyCursor<'a> {
@@ -64,17 +67,31 @@ pub(crate) struct KeyCursor<'a> {
     /// The inner blocks from the root to the current child.
     path: Vec<BlockPosition>,
     reader: Option<Arc<dyn FileReader>>,
-    /// Starts with the bytes of `window_range` in the file. The entries of a compressed leaf follow them.
+    /// Starts with the bytes of `window_range` in the file. The entries of a leaf in LZ4's format follow them.
     window: Vec<u8>,
     window_range: Range<u64>,
     leaf: Leaf,
     entry: Option<EntrySpan>,
+    /// Has the value of `entry` if that is compressed.
+    decoder: Option<Box<ValueDecoder>>,
 }
 
 impl<'a> KeyCursor<'a> {
     pub fn new(run: Run, key_bytes: u64, context: JobContext<'a>) -> Self {
         let (path, window, window_range, leaf) = Default::default();
-        Self { run, context, starts: &[], key_bytes, path, reader: None, window, window_range, leaf, entry: None }
+        Self {
+            run,
+            context,
+            starts: &[],
+            key_bytes,
+            path,
+            reader: None,
+            window,
+            window_range,
+            leaf,
+            entry: None,
+            decoder: None,
+        }
     }
 
     /// Moves to the first entry of the key of `starts[0]` that is at or after `entry_key`. The keys of successive calls must
@@ -103,7 +120,9 @@ impl<'a> KeyCursor<'a> {
     /// Returns `None` after the last entry of the key.
     #[inline]
     pub fn get_entry(&self) -> Option<Entry<'_>> {
-        self.entry.map(|entry| entry.get_entry(&self.window))
+        let Entry { key, value } = self.entry?.get_entry(&self.window);
+        let decoder = self.decoder.as_ref().filter(|_| self.leaf.has_compressed_values);
+        Some(Entry { key, value: decoder.map_or(value, |decoder| decoder.get_value()) })
     }
 
     #[inline]
@@ -122,11 +141,15 @@ impl<'a> KeyCursor<'a> {
     #[inline]
     fn set_entry(&mut self, entry: EntrySpan) {
         self.entry = entry.get_key(&self.window).starts_with(self.starts[0].prefix).then_some(entry);
+        if let Some(decoder) = self.decoder.as_mut().filter(|_| self.entry.is_some() && self.leaf.has_compressed_values)
+        {
+            decoder.decode_value(entry.get_entry(&self.window).value);
+        }
     }
 
     #[inline]
     fn parse_entry(&self) -> Result<Option<EntrySpan>> {
-        let Leaf { offset, entries, position } = &self.leaf;
+        let Leaf { offset, entries, position, .. } = &self.leaf;
         let parse = || EntrySpan::parse(&self.window[..entries.end], *position);
         (*position < entries.end)
             .then(|| parse().ok_or_else(|| self.run.file.create_corruption_error(*offset)))
@@ -184,7 +207,13 @@ impl<'a> KeyCursor<'a> {
         let start = (pointer.offset - self.window_range.start) as usize;
         let end = start + pointer.length as usize;
         let bytes = self.run.file.verify_block(pointer, &self.window[start..])?;
-        let entries = if bytes.first() == Some(&0) {
+        let compressed_leaf = CompressedLeaf::parse(bytes);
+        let has_compressed_values = compressed_leaf.is_some();
+        let entries = if let Some(CompressedLeaf { symbol_table, entries }) = compressed_leaf {
+            self.context.consume_fuel(entries.len() / DECODED_BYTES_PER_FUEL)?;
+            ValueDecoder::get_or_load(&mut self.decoder, &self.run.file, symbol_table, self.context)?;
+            end - entries.len()..end
+        } else if bytes.first() == Some(&0) {
             start + 1..end
         } else {
             let entries =
@@ -193,7 +222,7 @@ impl<'a> KeyCursor<'a> {
             self.window.splice(window_length.., entries.into_owned());
             window_length..self.window.len()
         };
-        self.leaf = Leaf { offset: pointer.offset, position: entries.start, entries };
+        self.leaf = Leaf { offset: pointer.offset, position: entries.start, entries, has_compressed_values };
         Ok(true)
     }
 
@@ -269,7 +298,7 @@ mod tests {
     }
 
     #[test]
-    fn read_compressed_leaves_without_filters() {
+    fn read_lz4_leaves_without_filters() {
         let create_entry = |number: u8| (vec![1, number / 10 * 2, number], vec![number; 100]);
         let entries = Vec::from_iter((0..100).map(create_entry));
         let mut bytes = vec![0; 8];

@@ -42,6 +42,7 @@ mod read;
 mod row_locator;
 mod run;
 mod store;
+mod symbol_table;
 
 pub use catalog::BaseVersion;
 pub use config::{StoreConfig, open_directory};

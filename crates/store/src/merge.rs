@@ -112,16 +112,22 @@ impl LayerRewrite<'_> {
                 cursor.push_layer(RunCursor::scan(layer.get_or_build_run(index, context)?, context)?, ids.clone());
             }
             let entries = self.changes.encode_entries(index, self.layout);
-            if runs.is_empty() && lower_row_count + entries.get_entry_count() as u64 >= large_row_count_min {
+            let row_count_max = lower_row_count + entries.get_entry_count() as u64;
+            if runs.is_empty() && row_count_max >= large_row_count_min {
                 entries.iter_entries().for_each(|entry| push_locator(entry, &mut changed_locators));
             }
             cursor.push_layer(RunCursor::from_entries(entries), changed_ids.clone());
+            // Upper layers hold few of the rows, and are rewritten so often that compression would double the cost of a change.
+            if runs.is_empty() && self.is_bottom && row_count_max >= context.shared.config.compressed_row_count_min {
+                cursor.start_compression(file)?;
+            }
             let WrittenRun { run, largest_key_bytes } = cursor.write_run(file)?;
             if index.has_all_rows() && largest_key_bytes <= SHARED_KEY_BLOCKS_MAX * context.shared.config.block_bytes {
                 shareable_runs.push((index, run.clone()));
             }
             runs.push(IndexRun::new(index, run));
         }
+        file.leaf_encoder = None;
         let mut row_id_run = None;
         if runs[0].run.entry_count >= large_row_count_min {
             let mut cursor = MergedCursor::default();

@@ -5,12 +5,13 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
-use crate::block::Entry;
+use crate::block::{Block, Entry};
 use crate::error::Result;
 use crate::file::{FileWriter, JobContext};
 use crate::layer::IdSet;
 use crate::layout::{get_key_prefix, get_row_id};
 use crate::run::{Run, RunCursor, RunWriter};
+use crate::symbol_table::{LeafEncoder, SAMPLE_BYTES};
 
 /// Invariant: `cursor` has an entry.
 struct Source {
@@ -99,6 +100,25 @@ impl MergedCursor {
             PeekMut::pop(source);
         }
         result
+    }
+
+    /// Makes `file` compress its leaves, with a symbol table for the next entries of this cursor.
+    pub fn start_compression(&mut self, file: &mut FileWriter<'_>) -> Result<()> {
+        let mut sample = Block::default();
+        while sample.get_entry_bytes() < SAMPLE_BYTES
+            && let Some(MergedEntry { entry, is_replaced, .. }) = self.get_entry()
+        {
+            if !is_replaced {
+                sample.push_entry(entry);
+            }
+            self.advance(file.context)?;
+        }
+        if sample.get_entry_count() > 0 {
+            file.leaf_encoder = Some(LeafEncoder::train(&sample, file)?);
+        }
+        // No layer hides the rows of the top one.
+        self.push_layer(RunCursor::from_entries(sample), None);
+        Ok(())
     }
 
     /// Writes the entries that are not replaced.

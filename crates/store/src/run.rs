@@ -99,7 +99,8 @@ impl<'a, 'b> RunWriter<'a, 'b> {
 
     fn flush_level(&mut self, level: usize) -> Result<()> {
         let mut block = std::mem::take(&mut self.levels[level]);
-        let mut child = postcard::to_vec(&self.file.append_block(&block)?).expect("a pointer is serializable");
+        let pointer = if level == 0 { self.file.append_leaf(&block)? } else { self.file.append_block(&block)? };
+        let mut child = postcard::to_vec(&pointer).expect("a pointer is serializable");
         if level == 0 {
             std::mem::take(&mut self.leaf_filter).encode(&mut child);
         }

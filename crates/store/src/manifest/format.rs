@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::BaseVersion;
 use crate::catalog::Base;
-use crate::file::{BlockPointer, FORMAT_VERSION, RunFile};
+use crate::file::{BlockPointer, READABLE_FORMAT_VERSIONS, RunFile};
 use crate::layer::{IndexRun, Layer, RunKind};
 use crate::layout::RowFormat;
 use crate::run::Run;
@@ -174,8 +174,8 @@ impl ManifestEnd {
     }
 }
 
-pub(super) fn encode_header(identity: [u8; 16]) -> Vec<u8> {
-    [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &identity].concat()
+pub(super) fn encode_header(format_version: u32, identity: [u8; 16]) -> Vec<u8> {
+    [&MAGIC[..], &format_version.to_le_bytes(), &identity].concat()
 }
 
 /// The result of all records of a manifest.
@@ -190,11 +190,9 @@ pub(super) struct ManifestContent {
 impl ManifestContent {
     /// Applies the frames of `file` up to the first invalid one.
     pub fn decode(file: &[u8], identity: [u8; 16]) -> Self {
-        let header = encode_header(identity);
         let mut content = Self::default();
-        if !file.starts_with(&header) {
-            return content;
-        }
+        let headers = READABLE_FORMAT_VERSIONS.map(|format_version| encode_header(format_version, identity));
+        let Some(header) = headers.into_iter().find(|header| file.starts_with(header)) else { return content };
         let mut end = ManifestEnd::from_header(&header);
         while let Some(mut records) = end.decode_frame(file) {
             while !records.is_empty() {

@@ -14,7 +14,7 @@ pub(crate) use recovery::Recovery;
 use recovery::{read_manifest, recover_inputs};
 
 use crate::catalog::Catalog;
-use crate::file::{JobContext, format_file_name};
+use crate::file::{FORMAT_VERSION, JobContext, format_file_name};
 use crate::jobs::{Completion, Jobs};
 
 const FILE_NAME: &str = "manifest";
@@ -151,7 +151,7 @@ fn write_records(
 }
 
 fn replace_file(identity: [u8; 16], frames: &[&RecordBuffer], context: JobContext<'_>) -> io::Result<ManifestFile> {
-    let mut bytes = encode_header(identity);
+    let mut bytes = encode_header(FORMAT_VERSION, identity);
     let mut end = ManifestEnd::from_header(&bytes);
     frames.iter().for_each(|records| bytes.extend(end.encode_frame(records)));
     context.file_system.write_file(FILE_NAME, &[&bytes])?;

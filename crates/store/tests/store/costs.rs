@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId};
 use livejoin_store::{StoreConfig, StoreEvent};
+use rand::prelude::*;
 
 use crate::driver::*;
 
@@ -239,5 +240,29 @@ fn read_by_primary_key_without_building_an_index() {
         assert_eq!(driver.read_rows(driver.create_request(&index, 7, 1)), encode_items([7], "new"));
         assert_eq!(driver.read_rows(driver.create_request(&index, ROW_COUNT, 1)), [0u8; 0]);
         assert_eq!((metrics.index_builds.get(), metrics.written_bytes.get()), (0, written_bytes));
+    }
+}
+
+#[test]
+fn compress_text_and_never_enlarge_rows() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let words = ["login ", "fails ", "after ", "the ", "upgrade ", "of ", "browser "];
+    let texts = Vec::from_iter((0..5000).map(|_| String::from_iter((0..40).map(|_| *words.choose(random).unwrap()))));
+    // The symbol table, which is computed from the first rows, has no symbol for the characters of the later ones.
+    let mixed_texts =
+        [&texts[..1000], &texts[1000..].iter().map(|text| text.to_uppercase()).collect::<Vec<_>>()].concat();
+    for (titles, ratio_max) in [(texts, 0.5), (mixed_texts, 1.0)] {
+        let mut rows = Vec::new();
+        (0..).zip(&titles).for_each(|(id, title)| Item { id, list_id: id, rank: id, title }.append_put(&mut rows));
+        let [compressed_bytes, plain_bytes] = [2048, u64::MAX].map(|compressed_row_count_min| {
+            let mut driver = Driver::new(StoreConfig { compressed_row_count_min, ..StoreConfig::default() });
+            let layout = create_layout(&[BY_LIST]);
+            driver.load_rows(&layout, rows.clone());
+            let index = &layout.list_indexes()[0];
+            let read_rows = (0..5000).flat_map(|id| driver.read_rows(driver.create_request(index, id * 10, 1)));
+            assert!(Vec::from_iter(read_rows) == rows);
+            driver.config.metrics.disk_bytes.get() as f64
+        });
+        assert!(compressed_bytes <= plain_bytes * ratio_max, "{compressed_bytes} of {plain_bytes} bytes");
     }
 }

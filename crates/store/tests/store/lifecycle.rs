@@ -6,6 +6,7 @@ use livejoin_data::ChangeReader;
 use livejoin_disk::FileSystem;
 use livejoin_progress::Version;
 use livejoin_store::{Store, StoreConfig, StoreEvent, open_directory};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::driver::*;
 
@@ -64,6 +65,18 @@ fn delete_the_files_of_another_format_version() {
     assert_eq!(driver.restart(IDENTITY), []);
     driver.run_for(2 * SECOND);
     assert_eq!(driver.list_run_files(), [""; 0]);
+}
+
+#[test]
+fn adopt_the_files_of_format_version_2() {
+    let mut driver = start_loaded_store();
+    // The header has 24 bytes, and seeds the checksum of the only frame.
+    let mut manifest = driver.disk.read_file("manifest", 0, u64::MAX).unwrap();
+    manifest[4..8].copy_from_slice(&2u32.to_le_bytes());
+    let checksum = xxh3_64_with_seed(&manifest[40..], xxh3_64(&manifest[..24]));
+    manifest[32..40].copy_from_slice(&checksum.to_le_bytes());
+    driver.disk.write_file("manifest", &[&manifest]).unwrap();
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(1))]);
 }
 
 #[test]

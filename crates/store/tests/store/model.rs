@@ -64,6 +64,7 @@ impl Model {
             small_layer_bytes_max: random.random_range(0..600),
             merged_bytes_max: random.random_range(0..6000),
             large_row_count_min: random.random_range(1..60),
+            compressed_row_count_min: [1, 30, u64::MAX, u64::MAX][seed as usize % 4],
             retention: Duration::from_secs(9),
             old_base_interval: Duration::from_secs(3),
             ..StoreConfig::default()
