@@ -95,6 +95,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [A restart of all engines](restart-of-all-engines.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
+- [Opening tabs: what bounds it, and the order of fetches](opening-tabs.md)
 - [Admitting work by memory that is known only while it runs](memory-admission.md)
 - [One mechanism for resumes](resumes-with-as-of.md)
 - [Large bodies beside small deltas](large-bodies.md)

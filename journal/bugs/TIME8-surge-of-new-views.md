@@ -4,10 +4,17 @@
 
 **Symptom.** At ten times the peak's churn, open tabs waited 3.2 s, and new ones 19 s. The engines' event loops were 82% busy.
 
-**Cause.** Each view is built on two engines, and the reads and indexing for a standby are not deferred like its plans. That is from the code and the test; the run at
-full size had no control without standbys.
+**Causes.**
 
-**State.** Open. No fix has been attempted. See [U47](U47-standbys-saturate-engines.md).
+1. A standby started whenever no new fetch waited, and its reads were not deferred. Long polls then made the engine count as lagging, and its new views went to the other replica.
+2. A fetch waited for its own engine, even while the other replica had time for standbys.
+3. A group of subscriptions that had waited was answered at a version up to 2 s old, so its next update was late.
 
-**Test.** The expected failure `answer_a_surge_of_new_views_that_the_engines_hold_without_standbys` in `crates/simulation`. The last first result follows the surge by 0.2
-s without standbys, and by 8 s with them. It does not show the open tabs' delay.
+**Fix.** Standbys start only in idle polls, the second replica takes queued fetches, and such a group is answered at a version under 1 s old. [The journal](../opening-tabs.md) has the rules and the figures.
+
+**State.** With only the first fix, a run at full size still had first results of 24 s and deliveries of 6.3 s, on two engines. The cause of those deliveries is not known, and no test shows them.
+
+**Tests.** `answer_a_surge_of_new_views_that_the_engines_hold_without_standbys` in `crates/simulation`. In `crates/gateway`, those of `sharing.rs`, and
+`answer_at_a_recent_version_once_the_slow_subscription_of_a_group_is_removed`.
+
+**Cost.** The share of views with a standby falls during a surge.
