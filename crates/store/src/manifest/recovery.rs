@@ -38,6 +38,9 @@ pub(super) fn recover_inputs(identity: [u8; 16], context: JobContext<'_>) -> Rec
         };
         // If the newest base is torn, the one before it only needs more changes from the log.
         let mut old_bases: Vec<Base> = record.bases.iter().filter_map(restore_base).collect();
+        // The same holds if it has no proof, as in the middle of the changes that a rewind has discarded.
+        let proven_count = old_bases.iter().rposition(|base| base.version.proof.is_some()).map(|index| index + 1);
+        old_bases.truncate(proven_count.unwrap_or(usize::MAX));
         let Some(base) = old_bases.pop() else { continue };
         let restored = InputRecord::new(&record.format, old_bases.iter().chain([&base]));
         recovery.records.push_record(&Record::Put(input, restored));

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::ChangeReader;
 use livejoin_disk::FileSystem;
-use livejoin_progress::Version;
-use livejoin_store::{Store, StoreConfig, StoreEvent, open_directory};
+use livejoin_progress::{Version, VersionProof};
+use livejoin_store::{BaseVersion, Store, StoreConfig, StoreEvent, open_directory};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::driver::*;
@@ -37,6 +37,18 @@ fn read_a_base_after_a_restart_without_writing_it_again() {
     assert_eq!(driver.config.metrics.written_bytes.get(), written_bytes);
     let old_base = driver.store.find_base(driver.input, Version::new(1, 8), &[], |_| true).unwrap();
     assert_eq!(old_base.1, create_version(1));
+}
+
+#[test]
+fn continue_from_the_newest_base_with_a_proof() {
+    let mut driver = start_loaded_store();
+    let proof = Some(VersionProof { epoch_id: 0, record_index_min: 0 });
+    let proven_version = BaseVersion { proof, ..create_version(5) };
+    driver.store.merge(driver.input, vec![encode_items([5], "b").into()], proven_version);
+    driver.run_for(45 * SECOND);
+    driver.merge_changes(encode_items([5], "c"), 9);
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, proven_version)]);
 }
 
 #[test]
