@@ -20,8 +20,9 @@ use crate::servers::Servers;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The changes of several streams are sorted in memory. Beyond this, all rows are loaded instead.
 const SORTED_CHANGE_BYTES_MAX: usize = 32 << 20;
-/// Any other changes are passed on whenever they reach one part in this many of the limit for all.
-const CHANGE_BATCH_DIVISOR: usize = 64;
+/// Any other changes are passed on whenever they reach one part in this many of the limit for all. An engine then cannot
+/// resume from them, so this must exceed what its busiest stream gains during a restart.
+const CHANGE_BATCH_DIVISOR: usize = 8;
 
 /// Who receives the rows: a followed input, or one input of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
