@@ -48,6 +48,36 @@ fn serve_many_versions_with_few_reads() {
 }
 
 #[test]
+fn read_no_history_again_for_the_resumes_that_follow() {
+    let config = SimulationConfig { engine_count: 1, team_count: 1, tab_count: 3, ..Default::default() };
+    let mut simulation = Simulation::new(SimulationConfig { in_memory_probability: 0.0, ..config }, 1);
+    simulation.tabs.iter_mut().for_each(|tab| tab.subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]));
+    simulation.wait_until_ready();
+    simulation.writers.is_generating = true;
+    simulation.run_for(Duration::from_secs(2));
+    simulation.verify_convergence();
+    for tab in &mut simulation.tabs {
+        tab.offline_until = Duration::MAX;
+        tab.disconnect(&mut simulation.cluster);
+    }
+    simulation.writers.is_generating = true;
+    simulation.run_for(Duration::from_secs(3));
+    let engine = simulation.cluster.choose_node(Role::Engine);
+    simulation.cluster.crash_process(engine, false);
+    simulation.cluster.hosts[engine].disk = MemoryDisk::default();
+    simulation.cluster.start_process(engine).unwrap();
+    let counts = [0, 1, 2].map(|index| {
+        simulation.tabs[index].offline_until = Duration::ZERO;
+        simulation.run_for(Duration::from_secs(2));
+        let metrics = &simulation.cluster.engine_metrics;
+        (metrics.log_resumes.get(), metrics.log_reads.get())
+    });
+    assert_eq!(counts, [1, 2, 3].map(|resume_count| (resume_count, counts[0].1)));
+    simulation.verify_convergence();
+    assert_eq!(count_resets(&simulation), 0);
+}
+
+#[test]
 fn reset_only_the_expired_versions_of_a_read() {
     let simulation = resume_after_engine_restart(Duration::from_secs(6), Duration::from_millis(200));
     let reset_count = count_resets(&simulation);

@@ -2,10 +2,11 @@
 //!
 //! A history starts at the newest base on disk that precedes those positions, and needs only the later changes from the log.
 //! Without such a base, the log sends the rows too. An input has one load at a time, which serves all its waiters.
+//! A backlog of resumes starts gradually, so the last histories stay for those that follow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_cluster::{MemoryPool, Priority};
@@ -22,6 +23,8 @@ use crate::fetches::FetchId;
 
 /// The loads that the log serves at a time. One that waits for an unavailable stream does not count.
 const ACTIVE_LOAD_COUNT_MAX: usize = 32;
+/// A history on disk is kept for this long after its last use.
+const HISTORY_RETENTION: Duration = Duration::from_secs(5);
 /// The store in memory sorts on the engine's thread, so its chunks are small.
 const MEMORY_CHUNK_BYTES: usize = 2 << 20;
 
@@ -67,6 +70,14 @@ struct Load {
     base: Option<BaseHandle>,
 }
 
+struct RetainedHistory {
+    history: BaseHandle,
+    positions: RangeInclusive<u64>,
+    layout: StoredLayout,
+    /// `None` if it has been used since the last poll.
+    expires_at: Option<Instant>,
+}
+
 pub(crate) struct Histories {
     memory_pool: MemoryPool,
     /// Each key is in `queue` or has a load.
@@ -76,6 +87,8 @@ pub(crate) struct Histories {
     loads: BTreeMap<HistoryId, Load>,
     /// The loads that the reader and the store may still work on.
     ended_loads: Vec<(HistoryId, Load)>,
+    /// At most `ACTIVE_LOAD_COUNT_MAX`, the most recently loaded last.
+    retained_histories: VecDeque<(HistoryKey, RetainedHistory)>,
     outcomes: VecDeque<(FetchId, HistoryKey, HistoryOutcome)>,
     memory_store: Option<Box<(Store, MemoryDisk)>>,
     /// Whether a store has been called since the last poll.
@@ -84,11 +97,31 @@ pub(crate) struct Histories {
 
 impl Histories {
     pub(super) fn new(memory_pool: MemoryPool) -> Self {
-        let (groups, queue, loads, ended_loads, outcomes) = Default::default();
-        Self { memory_pool, groups, queue, loads, ended_loads, outcomes, memory_store: None, is_poll_due: false }
+        let (groups, queue, loads, ended_loads, retained_histories, outcomes) = Default::default();
+        Self {
+            memory_pool,
+            groups,
+            queue,
+            loads,
+            ended_loads,
+            retained_histories,
+            outcomes,
+            memory_store: None,
+            is_poll_due: false,
+        }
     }
 
     pub(super) fn add_waiter(&mut self, key: HistoryKey, fetch: FetchId, waiter: Waiter) {
+        let is_covering = |(other_key, retained): &&mut (HistoryKey, RetainedHistory)| {
+            *other_key == key
+                && retained.positions.contains(&waiter.position)
+                && waiter.layout.is_same(&retained.layout)
+        };
+        if let Some((_, retained)) = self.retained_histories.iter_mut().find(is_covering) {
+            retained.expires_at = None;
+            let history = retained.history.with_as_of(waiter.position);
+            return self.outcomes.push_back((fetch, key, HistoryOutcome::Loaded(history)));
+        }
         if !self.groups.contains_key(&key) {
             self.queue.push_back(key);
         }
@@ -120,6 +153,14 @@ impl Histories {
             Medium::Disk => disk_store.expect("only an engine with a store uses the disk"),
             Medium::Memory => &mut self.memory_store.as_mut().expect("the first poll has opened it").0,
         }
+    }
+
+    /// Frees the retained histories that have expired, and all of them if memory is short.
+    pub(super) fn expire_histories(&mut self, now: Instant) {
+        self.retained_histories.retain_mut(|(_, retained)| {
+            now < *retained.expires_at.get_or_insert(now + HISTORY_RETENTION)
+                && self.memory_pool.has_room(Priority::Cache)
+        });
     }
 
     /// Must precede `start_loads`.
@@ -198,12 +239,28 @@ impl Histories {
 
     pub(super) fn finish_load(&mut self, id: HistoryId, result: Result<BaseHandle, StoreError>) {
         match result {
-            Ok(history) => self.end_load(id, |position| HistoryOutcome::Loaded(history.with_as_of(position))),
+            Ok(history) => {
+                self.retain_history(id, history.clone());
+                self.end_load(id, |position| HistoryOutcome::Loaded(history.with_as_of(position)));
+            }
             Err(cause) => {
                 tracing::warn!(%cause, "cannot write past rows to disk: resuming in memory");
                 self.end_load(id, |_| HistoryOutcome::Failed);
             }
         }
+    }
+
+    fn retain_history(&mut self, id: HistoryId, history: BaseHandle) {
+        let Some(Load { key, positions, layout, .. }) = self.loads.get(&id).filter(|it| it.key.medium == Medium::Disk)
+        else {
+            return;
+        };
+        if self.retained_histories.len() == ACTIVE_LOAD_COUNT_MAX {
+            self.retained_histories.pop_front();
+        }
+        let retained =
+            RetainedHistory { history, positions: positions.clone(), layout: layout.clone(), expires_at: None };
+        self.retained_histories.push_back((*key, retained));
     }
 
     /// Gives each waiter that the load covers the outcome for its position. The others get the next load.

@@ -149,6 +149,7 @@ impl PastResults {
 
     /// The store and the reader must be polled afterwards.
     pub fn poll(&mut self, context: &mut PastContext<'_>, now: Instant) -> Vec<PastResponse> {
+        self.histories.expire_histories(now);
         for event in self.histories.poll_memory_store(now) {
             self.handle_store_event(context.dataflow, event);
         }
