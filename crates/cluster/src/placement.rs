@@ -61,6 +61,13 @@ impl Placement {
         candidates.into_iter().take(count).map(|candidate| &self.members[candidate.member_index]).collect()
     }
 
+    /// Returns whether the routed engines for which `is_selected` holds are in several failure domains.
+    pub(crate) fn may_hold_both_replicas(&self, is_selected: impl Fn(&Member) -> bool) -> bool {
+        let selected = self.routing.candidates.iter().filter(|it| is_selected(&self.members[it.member_index]));
+        let mut domains = selected.map(|candidate| self.routing.get_failure_domain(candidate));
+        domains.next().is_some_and(|first| domains.any(|domain| domain != first))
+    }
+
     /// An engine that has just become `Ready` does not count: it loaded its partitions while `Joining`.
     fn is_newly_assigned(&self, candidate: &Candidate, partition: PartitionId) -> bool {
         !self.previous_routing.is_replica(candidate, partition)

@@ -2,26 +2,33 @@
 //!
 //! Gossip shows a restart as a departure and a join. Placement by that list would make the other engines load the partitions
 //! for a few seconds, and after a restart of all engines give the first one that returns every view.
+//!
+//! If both replicas of a partition restart, its views wait. Unless most engines restart, the others then take over early.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_protocol::timing::{ENGINE_ABSENCE_TIMEOUT, ENGINE_RESTART_TIMEOUT};
 
-use crate::{Member, MemberState};
+use crate::{Member, MemberState, Placement};
 
 /// An engine that was serving its partitions, and is now absent or `Joining`.
 struct Restart {
     /// Its last announcement.
     member: Member,
-    deadline: Instant,
+    started_at: Instant,
     /// `None` while it is in the member list.
-    absence_deadline: Option<Instant>,
+    absent_since: Option<Instant>,
 }
 
 impl Restart {
-    fn get_deadline(&self) -> Instant {
-        self.absence_deadline.map_or(self.deadline, |time| time.min(self.deadline))
+    fn get_deadline(&self, should_take_over: bool) -> Instant {
+        let (restart_timeout, absence_timeout) = match should_take_over {
+            true => (ENGINE_ABSENCE_TIMEOUT, Duration::ZERO),
+            false => (ENGINE_RESTART_TIMEOUT, ENGINE_ABSENCE_TIMEOUT),
+        };
+        let deadline = self.started_at + restart_timeout;
+        self.absent_since.map_or(deadline, |time| deadline.min(time + absence_timeout))
     }
 }
 
@@ -33,6 +40,8 @@ pub struct RestartingEngines {
     restarts: BTreeMap<String, Restart>,
     /// Until this time, every engine that starts to join counts as restarting.
     assumption_deadline: Option<Instant>,
+    /// Whether `restarts` may include both replicas of a partition, and at least as many engines are `Ready`.
+    should_take_over: bool,
 }
 
 impl RestartingEngines {
@@ -56,7 +65,7 @@ impl RestartingEngines {
 
     /// Ends the restarts that have timed out, and returns whether there was one.
     pub fn expire_restarts(&mut self, now: Instant) -> bool {
-        self.restarts.extract_if(.., |_, restart| restart.get_deadline() <= now).count() > 0
+        self.restarts.extract_if(.., |_, restart| restart.get_deadline(self.should_take_over) <= now).count() > 0
     }
 
     /// Lists each restarting engine as `Ready`, sorted by name.
@@ -70,8 +79,7 @@ impl RestartingEngines {
     }
 
     fn add_restart(&mut self, member: Member, now: Instant) {
-        let deadline = now + ENGINE_RESTART_TIMEOUT;
-        self.restarts.entry(member.name.clone()).or_insert(Restart { member, deadline, absence_deadline: None });
+        self.restarts.entry(member.name.clone()).or_insert(Restart { member, started_at: now, absent_since: None });
     }
 
     fn update_restarts(&mut self, now: Instant) {
@@ -82,21 +90,22 @@ impl RestartingEngines {
         self.restarts.retain(|name, restart| match members_by_name.get(name) {
             Some(&member) => {
                 restart.member.clone_from(member);
-                restart.absence_deadline = None;
+                restart.absent_since = None;
                 member.state == MemberState::Joining
             }
             None => {
-                restart.absence_deadline.get_or_insert(now + ENGINE_ABSENCE_TIMEOUT);
+                restart.absent_since.get_or_insert(now);
                 self.members.iter().all(|member| member.address != restart.member.address)
             }
         });
+        let ready_count = self.members.iter().filter(|member| member.state == MemberState::Ready).count();
+        self.should_take_over = (2..=ready_count).contains(&self.restarts.len())
+            && Placement::new(&self.list_members()).may_hold_both_replicas(|it| self.restarts.contains_key(&it.name));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::MemberState::{Draining, Joining, Ready};
     use super::*;
 
@@ -146,6 +155,32 @@ mod tests {
     fn keep_a_drained_engine_if_no_other_was_ready() {
         let steps = [Some(Ready), Some(Draining), None].map(|state| (state, Duration::from_secs(1)));
         assert_eq!(find_final_state(Default::default(), Instant::now(), Some(Draining), &steps), Some(Ready));
+    }
+
+    #[test]
+    fn take_over_early_from_a_minority_with_both_replicas_of_a_partition() {
+        let second = Duration::from_secs(1);
+        for (restarting_indexes, state, elapsed, expected_ready_count) in [
+            (&[0, 1][..], Some(Joining), second, 6),
+            (&[0, 1], Some(Joining), ENGINE_ABSENCE_TIMEOUT, 4),
+            (&[0, 1], None, Duration::ZERO, 4),
+            (&[0, 3], Some(Joining), ENGINE_ABSENCE_TIMEOUT, 6),
+            (&[0, 3], None, second, 6),
+            (&[0, 1, 2, 3], Some(Joining), ENGINE_ABSENCE_TIMEOUT, 6),
+        ] {
+            let (mut engines, now) = (RestartingEngines::default(), Instant::now());
+            for restarting_state in [Some(Ready), state] {
+                let members = (0..6).filter_map(|index| {
+                    let state = if restarting_indexes.contains(&index) { restarting_state? } else { Ready };
+                    let (name, machine) = (index.to_string(), (index % 3).to_string());
+                    Some(Member { address: name.clone(), name, zone: String::new(), machine, state })
+                });
+                engines.set_members(&Vec::from_iter(members), now);
+            }
+            engines.expire_restarts(now + elapsed);
+            let ready_count = engines.list_members().iter().filter(|member| member.state == Ready).count();
+            assert_eq!(ready_count, expected_ready_count, "{restarting_indexes:?} {state:?} {elapsed:?}");
+        }
     }
 
     #[test]
