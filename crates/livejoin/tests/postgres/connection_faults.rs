@@ -99,9 +99,10 @@ fn hand_over_when_the_active_source_is_cut_off_during_a_snapshot() {
     let script = Script::attach(database, Cluster::start(&url, QUERY, SMALL_CLUSTER), QUERY);
     let _standby = start_standby(&script);
     proxy.expected_statements.lock().unwrap().push("DECLARE snapshot");
+    // This interval starts before every timeout of the source, so a delay of this thread cannot hide the bug.
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
     script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items");
     script.cluster.wait_until("the snapshot is cut off", || proxy.drops_traffic.load(Ordering::SeqCst));
-    let deadline = Instant::now() + RECOVERY_TIMEOUT;
     script.database.execute("INSERT INTO items VALUES (1, 1)");
     script.cluster.wait_until("the commit or its deadline arrives", || {
         !script.recorder.get_rows().is_empty() || Instant::now() >= deadline

@@ -391,12 +391,18 @@ fn assume_a_reverted_role_attribute_after_seconds_without_a_check() {
     history.check_results();
 }
 
-/// One round with a pause below 2 s shows the bug.
+/// The bug needs commits that are under 2 s old at the next check. A replication origin gives them a later time, so
+/// the duration of a pause is irrelevant. A round is inconclusive only if an earlier commit is unread at its pause.
 #[test]
 #[should_panic(expected = "LEAK6: a role attribute that is reverted between two checks is not applied")]
 fn apply_a_role_attribute_that_is_reverted_between_two_checks() {
     let mut history = History::start("livejoin", Release::Current);
+    let origin_sql =
+        "SELECT pg_replication_origin_create('clock'); SELECT pg_replication_origin_session_setup('clock');
+        SELECT pg_replication_origin_xact_setup('0/1', now() + interval '1 day')";
+    history.client.batch_execute(origin_sql).unwrap();
     for _ in 0..30 {
+        history.wait_for_results();
         let mut restricted_rows = Rows::new();
         history.run_backlog(Recovery::Resume, |history| {
             history.toggle_migration(ROLE_ATTRIBUTE);

@@ -298,6 +298,10 @@ fn alter_a_table_beside_a_paused_source_on_a_unix_socket() {
     let case = Case { rows_sql, trigger_sql: RELOAD_SQL, statements, fault: Fault::PauseSource };
     let mut fixture = Fixture::start(case, "unix", address, &server);
     fixture.inject_fault();
+    // A backend that blocks within its lease keeps its locks for any time, so the timeout below is no race.
+    let blocked_count_sql = "SELECT count(*) FROM pg_stat_activity
+        WHERE datname = 'unix' AND wait_event = 'ClientWrite' AND query LIKE '%FROM snapshot%'";
+    fixture.cluster.wait_until("the backend is blocked", || query_integer(&mut fixture.client, blocked_count_sql) > 0);
     let sql = format!("SET lock_timeout = {}; ALTER TABLE items ADD extra text", RELEASE_TIMEOUT.as_millis());
     let result = fixture.client.batch_execute(&sql);
     assert!(result.is_ok(), "PG1: a backend that is blocked on a Unix socket keeps its locks: {result:?}");
