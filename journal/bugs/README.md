@@ -632,7 +632,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1101 | fixed | [a lookup by a parameter admits rows under `replaced_by_queries`](T1101-lookup-by-a-parameter-admits-rows.md) |
 | T1102 | fixed | [an overlap of arrays tests a key through another element](T1102-overlap-through-another-element.md) |
 | T1103 | **partly fixed** | [safe guards of two keys are refused](T1103-safe-guards-of-two-keys.md) |
-| T1104 | **open** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
+| T1104 | **partly fixed** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
 | T1105 | fixed | [a row that either key selects admits both](T1105-row-that-either-key-selects.md) |
 
 ## Without a number

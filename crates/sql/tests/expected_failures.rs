@@ -125,9 +125,9 @@ fn accept_a_guard_that_finds_two_keys_by_a_recursion() {
 
 #[test]
 #[should_panic(expected = "T1104: ")]
-fn accept_a_query_beside_an_operator_for_other_types() {
-    let statements = "CREATE OPERATOR = (LEFTARG = uuid, RIGHTARG = text, FUNCTION = is_equal)";
-    let query = "SELECT title FROM issues WHERE id = :id";
+fn accept_a_query_beside_an_arithmetic_operator_for_other_types() {
+    let statements = "CREATE OPERATOR * (LEFTARG = text, RIGHTARG = integer, FUNCTION = repeat)";
+    let query = "SELECT id * 2 AS doubled FROM issues";
     assert!(is_accepted(statements, query, "", "operator"), "T1104: the types of the operands are not compared");
 }
 

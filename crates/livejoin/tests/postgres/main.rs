@@ -25,6 +25,7 @@ mod name_privileges;
 mod names;
 mod open_deploy_bugs;
 mod open_operator_bugs;
+mod operator_types;
 mod own_writes;
 mod query_isolation;
 mod recorder;

@@ -25,6 +25,17 @@ const NAMED_KINDS: &[&str] =
 const READ_KINDS: &[&str] =
     &["view", "function", "routine", "policy", "schema", "role", "user", "group", "default privileges", "foreign"];
 
+const COMPARISON_SYMBOLS: &[&str] = &["=", "<>", "!=", "<", "<=", ">", ">="];
+
+/// Each of these types has its own built-in comparisons, and none with a type of another category. `varchar`, enums and
+/// arrays borrow theirs, so PostgreSQL would prefer a user-defined operator with such an operand.
+#[rustfmt::skip]
+const OPERAND_CATEGORIES: &[&[&str]] = &[
+    &["text"], &["uuid"], &["boolean", "bool"],
+    &["smallint", "int2", "integer", "int", "int4", "bigint", "int8", "numeric", "real", "float4", "double precision", "float8"],
+    &["date", "timestamp", "timestamp without time zone", "timestamptz", "timestamp with time zone"],
+];
+
 /// What a skipped statement changes in PostgreSQL.
 pub(super) enum Effect {
     /// A relation or routine of this name, which can hide another one.
@@ -60,13 +71,17 @@ pub(super) fn read_effect(mut cursor: Cursor<'_>, is_creation: bool, scope: Name
     } else if cursor.consume_keywords("operator") {
         let name = cursor.read_until(|rest| rest.peek_token() == &Token::LParen).tokens;
         let symbol = name.rsplit(|it| it.token == Token::Period).next().unwrap_or_default();
-        let has_foreign_operand = cursor.read_list().unwrap_or_default().into_iter().any(|mut option| {
-            option.consume_any(&["leftarg", "rightarg"])
-                && option.consume_token(&Token::Eq)
-                && option.read_name_parts().is_ok_and(|parts| scope.is_foreign_type(&parts))
-        });
-        (is_creation && !has_foreign_operand)
-            .then(|| Effect::Operator(symbol.iter().map(|it| it.token.to_string()).collect()))
+        let symbol: String = symbol.iter().map(|it| it.token.to_string()).collect();
+        let options = cursor.read_list().unwrap_or_default().into_iter();
+        let operands = Vec::from_iter(options.filter_map(|mut option| {
+            (option.consume_any(&["leftarg", "rightarg"]) && option.consume_token(&Token::Eq)).then_some(option)
+        }));
+        let has_foreign_operand = operands
+            .iter()
+            .copied()
+            .any(|mut it| it.read_name_parts().is_ok_and(|parts| scope.is_foreign_type(&parts)));
+        (is_creation && !has_foreign_operand && !is_mixed_comparison(&symbol, &operands, scope))
+            .then_some(Effect::Operator(symbol))
     } else if cursor.consume_keywords("cast") {
         let mut is_supported = || {
             cursor.read_token();
@@ -83,4 +98,18 @@ pub(super) fn read_effect(mut cursor: Cursor<'_>, is_creation: bool, scope: Name
     } else {
         return Err(cursor.create_syntax_error("TABLE, TYPE, INDEX or another kind of permanent object"));
     })
+}
+
+/// Returns whether the operator `symbol` compares `operands` of two `OPERAND_CATEGORIES`. No accepted expression selects
+/// it: the binder refuses such a pair of types, and PostgreSQL prefers a built-in operator for an untyped operand.
+fn is_mixed_comparison(symbol: &str, operands: &[Cursor<'_>], scope: NameScope<'_>) -> bool {
+    let find_category = |operand: &Cursor<'_>| {
+        let mut operand = *operand;
+        let words = operand.read_until(|_| false).tokens.iter().map(|it| it.token.to_string().to_ascii_lowercase());
+        let name = Vec::from_iter(words).join(" ");
+        let index = OPERAND_CATEGORIES.iter().position(|names| names.contains(&name.as_str()));
+        index.filter(|_| !scope.user_types.contains_key(&name))
+    };
+    let [left, right] = operands else { return false };
+    COMPARISON_SYMBOLS.contains(&symbol) && find_category(left).zip(find_category(right)).is_some_and(|(a, b)| a != b)
 }
