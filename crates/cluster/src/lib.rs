@@ -16,7 +16,9 @@ pub use link_health::{LinkHealth, LinkKind, LinkStatus, RECONNECT_DELAY};
 pub use loaded_partitions::LoadedPartitions;
 pub use memory_pool::{MemoryPool, Priority, Reservation};
 pub use metrics::create_latency_histogram;
-pub use node::{Environment, GatewayMember, Keepalive, LinkId, Member, MemberState, Node, PACED_QUEUE_BYTES_MIN};
+pub use node::{
+    Environment, GatewayMember, Keepalive, LinkId, Member, MemberState, Node, PACED_QUEUE_BYTES_MIN, UpgradeError,
+};
 pub use placement::Placement;
 pub use restarting_engines::RestartingEngines;
 pub use role::Role;

@@ -13,6 +13,15 @@ pub const PACED_QUEUE_BYTES_MIN: usize = 64 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+/// Why a node does not raise the cluster version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UpgradeError {
+    /// The same request can succeed later, or on another node.
+    Unavailable(&'static str),
+    /// The message names the deployed queries that the new cluster version refuses.
+    RefusedQueries(String),
+}
+
 /// A message that tells the nodes at `addresses` that this one is working. They must not answer it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Keepalive {
@@ -113,8 +122,8 @@ pub trait Node {
     }
 
     /// Makes the active writer deploy its application at the cluster version `version`, unless that is reached.
-    fn request_cluster_version(&mut self, _version: ProtocolVersion) -> Result<(), &'static str> {
-        Err("this node is not a writer")
+    fn request_cluster_version(&mut self, _version: ProtocolVersion) -> Result<(), UpgradeError> {
+        Err(UpgradeError::Unavailable("this node is not a writer"))
     }
 
     /// Returns the role's part of the operator's view.

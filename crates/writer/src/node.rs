@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::Version;
+use livejoin_cluster::{Environment, LinkId, UpgradeError};
+use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
 use serde_json::json;
@@ -99,6 +99,12 @@ impl WriterNode {
     /// Returns whether the node has no epoch, and no longer waits for a standby to acquire the one that it has released.
     pub fn has_handed_over(&self) -> bool {
         self.writer.get_epoch().is_none() && self.handover_deadline.is_none()
+    }
+
+    /// Fails unless every served query of the deployed application is also served at the cluster version `version`.
+    pub fn check_cluster_version(&self, version: ProtocolVersion) -> Result<(), UpgradeError> {
+        let Some(application) = self.replica.get_application() else { return Ok(()) };
+        application.check_cluster_version(version).map_err(|error| UpgradeError::RefusedQueries(error.to_string()))
     }
 
     /// Returns the newest record that is known to be committed, or `None` before the first contact with the log.

@@ -138,7 +138,12 @@ impl Cluster {
     }
 
     pub fn spawn_release(directory: TempDir, url: &str, arguments: &[&str], release: Release) -> Self {
-        let arguments = [&["up", "--app=.", "--port=0", "--log-format=json", "--postgres", url], arguments].concat();
+        Self::spawn_with_arguments(directory, &[&["--postgres", url], arguments].concat(), release)
+    }
+
+    /// Without `--postgres` in `arguments`, the upstream is the simulated primary.
+    pub fn spawn_with_arguments(directory: TempDir, arguments: &[&str], release: Release) -> Self {
+        let arguments = [&["up", "--app=.", "--port=0", "--log-format=json"], arguments].concat();
         let mut cluster =
             Self { directory, arguments: arguments.into_iter().map(str::to_owned).collect(), process: None, release };
         cluster.spawn_process();

@@ -14,6 +14,7 @@ mod deploys;
 mod dev;
 mod expected_failures;
 mod faults;
+mod finalization;
 mod freshness;
 mod generated;
 mod leases;

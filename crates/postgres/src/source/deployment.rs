@@ -91,6 +91,10 @@ impl Deployment {
         self.pending.last().map(|deploy| deploy.id)
     }
 
+    pub fn has_unfinished_deploy(&self) -> bool {
+        !self.pending.is_empty() || self.promoted_id.is_some()
+    }
+
     /// Suspends the pending deploy until this one has ended.
     pub fn request_deploy(&mut self, files: ApplicationSource, allow_breaking: bool) -> DeployId {
         tracing::info!("a deploy is pending");
@@ -105,10 +109,8 @@ impl Deployment {
     }
 
     pub fn request_cluster_version(&mut self, version: ProtocolVersion) {
-        if version > self.requested_cluster_version {
-            self.requested_cluster_version = version;
-            self.has_new_sources = true;
-        }
+        self.requested_cluster_version = version;
+        self.has_new_sources = true;
     }
 
     /// Returns whether the pending deploy, which compiles to `target`, may replace `current`. Otherwise it has failed.

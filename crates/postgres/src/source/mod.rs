@@ -21,7 +21,7 @@ mod ticks;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Node};
+use livejoin_cluster::{Environment, LinkId, Node, UpgradeError};
 use livejoin_data::{Schema, SessionSettings};
 use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_protocol::record::LogState;
@@ -332,8 +332,17 @@ impl Node for Source {
         self.node.has_handed_over()
     }
 
-    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {
-        self.active.as_mut().ok_or("this source is a standby")?.deployment.request_cluster_version(version);
+    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), UpgradeError> {
+        let active = self.active.as_mut().ok_or(UpgradeError::Unavailable("this source is a standby"))?;
+        if version <= active.deployment.get_requested_cluster_version() {
+            return Ok(());
+        }
+        // Its queries were compiled at the present cluster version, and could replace the checked ones.
+        if active.deployment.has_unfinished_deploy() {
+            return Err(UpgradeError::Unavailable("a deploy is in progress; repeat the request once it has ended"));
+        }
+        self.node.check_cluster_version(version)?;
+        active.deployment.request_cluster_version(version);
         Ok(())
     }
 

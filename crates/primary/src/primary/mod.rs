@@ -13,7 +13,7 @@ mod ticks;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Node};
+use livejoin_cluster::{Environment, LinkId, Node, UpgradeError};
 use livejoin_data::Schema;
 use livejoin_progress::ProtocolVersion;
 use livejoin_protocol::{Address, Message};
@@ -317,12 +317,14 @@ impl<Caller> Node for Primary<Caller> {
         self.queue.is_empty() && self.node.has_handed_over()
     }
 
-    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), &'static str> {
-        self.get_generation()?;
+    fn request_cluster_version(&mut self, version: ProtocolVersion) -> Result<(), UpgradeError> {
+        self.get_generation().map_err(UpgradeError::Unavailable)?;
+        let outcome = self.node.check_cluster_version(version);
         let active = self.get_active_mut();
-        active.requested_cluster_version = version;
-        active.are_routings_checked = false;
-        Ok(())
+        // A refusal also withdraws an earlier request, which a later deploy would otherwise complete.
+        active.requested_cluster_version = if outcome.is_ok() { version } else { 0 };
+        active.are_routings_checked &= outcome.is_err();
+        outcome
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

@@ -38,7 +38,11 @@ impl<Caller> Primary<Caller> {
             position: self.get_deploy_position(),
         };
         let mut schema = Schema::clone(application.get_schema());
-        schema.cluster_version = schema.cluster_version.max(self.get_active().requested_cluster_version);
+        // `application` may belong to a deploy that is concurrent with the request.
+        let requested_version = self.get_active().requested_cluster_version;
+        if application.check_cluster_version(requested_version).is_ok() {
+            schema.cluster_version = schema.cluster_version.max(requested_version);
+        }
         deploy.plan_routings(&mut schema, required);
         schema
     }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use livejoin_cluster::Node;
+use livejoin_cluster::{Node, UpgradeError};
 use serde_json::json;
 
 use super::{SharedState, build_error_response};
@@ -21,10 +21,15 @@ pub(super) async fn finalize_upgrade<N: Node + 'static>(
     };
     while snapshot.cluster_version < Some(target_version) {
         let outcome = state.reporter.handle.call(move |node, _| node.request_cluster_version(target_version)).await?;
-        if let Err(cause) = outcome {
-            return Ok(build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", cause));
+        match outcome {
+            Ok(()) => snapshot = state.monitor.wait_for_next_snapshot().await?,
+            Err(UpgradeError::Unavailable(cause)) => {
+                return Ok(build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", cause));
+            }
+            Err(UpgradeError::RefusedQueries(message)) => {
+                return Ok(build_error_response(StatusCode::CONFLICT, "invalid_application", &message));
+            }
         }
-        snapshot = state.monitor.wait_for_next_snapshot().await?;
     }
     Ok(Json(json!({"cluster_version": target_version})).into_response())
 }
