@@ -26,6 +26,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The engine's store](engine-store.md)
 - [What the disk costs an engine](disk-cost.md)
 - [What a read of stored rows costs](store-reads.md)
+- [The dataflow's part of a first result](first-results.md)
 - [Bulk writes beyond an engine's memory](bulk-writes.md)
 - [Time zones, settings and inherited order](time-zones.md)
 - [Windows that move with `now()`](now.md)
