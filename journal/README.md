@@ -72,6 +72,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [A compact client protocol](compact-protocol.md)
 - [The tail and the gateways' time after affinity](time-slices.md)
 - [The tail at the peak](peak-tail.md)
+- [CPU time of the steady state](steady-state.md)
 - [Large results and floods in the gateway](gateway-isolation.md)
 - [What a client may allocate on a gateway](gateway-memory.md)
 - [One recovery path in the gateway](gateway-recovery.md)
