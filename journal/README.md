@@ -103,6 +103,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Large bodies beside small deltas](large-bodies.md)
 - [Standby views](standby-views.md)
 - [Deferred standbys, and paced moves](deferred-standbys.md)
+- [Standby partitions, stable routes and one load level](standby-partitions.md)
 - [Recovery under load](recovery-under-load.md)
 - [The operator's view](operator-view.md)
 

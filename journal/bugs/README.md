@@ -526,8 +526,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
 | TIME7 | **open** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
 | TIME8 | **partly fixed** | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
-| TIME9 | **open** | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
-| TIME10 | **open** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
+| TIME9 | fixed | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
+| TIME10 | **partly fixed** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
 | TOOL1 | fixed | [HAProxy kept tabs from the ready gateway](TOOL1-haproxy-prefers-unavailable-gateways.md) |
 | TOOL2 | fixed | [a large transaction disconnected all proxied writers](TOOL2-status-waits-for-large-transaction.md) |
 | TOOL3 | fixed | [HAProxy reported a long deploy as failed](TOOL3-haproxy-ends-long-deploy.md) |
@@ -582,8 +582,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
 | U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md) |
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
-| U47 | **open** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
-| U48 | **open** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
+| U47 | fixed | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
+| U48 | **partly fixed** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
 | U49 | **open** | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
 | A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |
 | PG1 | **partly fixed** | [a paused or lost source kept its locks](PG1-locks-of-a-paused-source.md) |

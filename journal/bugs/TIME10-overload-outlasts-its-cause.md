@@ -8,7 +8,11 @@ load had ended. That was one run.
 **Cause.** From the code, and not confirmed for that run: gateways move single views, while engines pay per lane, so both replicas run most lanes during a recovery.
 `is_standby_current` holds for every deferred lane, so views move to standbys that are far behind. Overdue plans drop no standbys.
 
-**State.** Open. No fix has been attempted. A partition would have to be served, a standby or passive as a whole.
+A scaled-down run showed a larger cause: the rewind's index builds ([TIME5](TIME5-rewind-builds-indexes.md)) kept the store busy for over 20 s.
 
-**Test.** The expected failure `recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine` in `crates/simulation`. The engines hold its load before the faults, and are
-16 s behind 10 to 20 s after them.
+**Fix.** That of TIME5, and [standby partitions](../standby-partitions.md). Queued inputs count as overdue work, and the views that will return to an engine get their standbys first.
+
+**Remaining.** The cluster recovers, but needed 14.6 and 16.4 s instead of 10. Only 28% of the views had a standby before the faults, so the others were rebuilt, as in
+[C5](C5-takeover-delays-healthy-engines.md), whose expected failure covers that.
+
+**Test.** `recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine` in `crates/simulation`, which was an expected failure with a delay of 16 s.

@@ -7,7 +7,11 @@
 **Cause.** An engine loses its routes after 350 ms of silence, and regains them as soon as it is healthy. Nothing remembers how often that has happened. `choose_route`
 also reads the previous route from a cache that `invalidate_routes` clears, so a substitute is not kept.
 
-**State.** Open. No fix has been attempted.
+A gateway also counted a pause of its own below 400 ms as the silence of its engines.
 
-**Test.** The expected failure `move_the_views_of_an_engine_on_a_busy_host_at_most_twice` in `crates/simulation`. Ten pauses of 0.5 s cause 140 moves of 16 views, and ten
-of 0.1 s none.
+**Fix.** A route stays on a working replica until its first choice is [stable](../standby-partitions.md#routes), and survives `invalidate_routes`. The delay of a tick is no silence.
+
+**Cost.** For 30 s after a short pause, the other replicas serve that engine's views, unless they become busy.
+
+**Tests.** `move_the_views_of_an_engine_on_a_busy_host_at_most_twice` in `crates/simulation`, which was an expected failure with 140 moves of 16 views.
+`return_to_an_engine_only_30_s_after_its_last_short_pause` and `declare_no_engine_failed_for_a_short_pause_of_the_gateway` in `crates/gateway`.

@@ -6,7 +6,11 @@
 
 **Cause.** Only a standby's plans are deferred. The changes of its inputs are indexed at once, also for 30 to 60 s after it is dropped.
 
-**State.** Open. Deferring the plans was not enough, and no further fix has been attempted.
+Their plans also had a fixed share of each poll, which lengthened the polls of a busy engine until gateways took it for failed.
 
-**Test.** The expected failure `keep_up_with_a_load_that_the_engines_hold_without_standbys` in `crates/simulation`. With `engine_row_duration`, each row that a simulated
-engine indexes or processes takes time. The slowest delivery takes 0.09 s without standbys, and over 10 s with them.
+**Fix.** A [standby partition](../standby-partitions.md) gets only what served records leave of a poll, and becomes passive after 10 s without time.
+
+**Cost.** A promotion first indexes 1 to 2 s of its partition's changes. Standbys in a partition that the engine also serves cost as much as before.
+
+**Tests.** `keep_up_with_a_load_that_the_engines_hold_without_standbys` in `crates/simulation`, which was an expected failure: the slowest delivery took over 10 s, and now 0.09 s, as
+without standbys. Also `drop_the_standbys_that_get_no_time_and_fail_over_to_their_replacements` and `index_the_changes_of_a_standby_partition_only_once_they_are_due`.

@@ -7,6 +7,10 @@
 **Cause.** A backlog drains at about the rate of live commits. A log server also stops pushing parts at a queue of 16 MiB, but sends records up to 48 MiB, so the slowest
 engine has to fetch each part by its id.
 
-**State.** Open. Records and parts would have to share one window. That has not been attempted.
+**Fix.** Records and parts share one window of 16 MiB. A congested feed waits, and then sends each record with its parts, as far as those are still in the server's memory.
+[Standby partitions](../standby-partitions.md) take no time while the engine is behind.
 
-**Test.** The expected failure `fetch_no_single_parts_after_a_surge_of_commits` in `crates/simulation`. It shows the fetches, and not the cost of applying the backlog.
+**Remaining.** Applying the backlog of served partitions costs as much as before, and the surge was not measured again. No test shows that cost. A shard's source that does not
+carry the feed still skips parts.
+
+**Test.** `fetch_no_single_parts_after_a_surge_of_commits` in `crates/simulation`, which was an expected failure.
