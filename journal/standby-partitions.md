@@ -19,6 +19,7 @@ first results and of updates, 7% reads, 6% indexing, 4% dropping views, and the 
 | After 10 s without time, a partition loses its standbys and becomes passive at once | Until then a late standby is still better than none |
 | A partition's promotions are admitted together | The first makes the engine catch up for all of them |
 | One ordered `LoadLevel` replaces six flags. Queued inputs count as overdue work, and standbys do not | An engine that was 2 s behind on promoted partitions reported no load, so its views stayed |
+| An engine with overdue standbys reports itself as busy, without a higher level | It took the views of an engine that only lagged, and then both fell behind |
 | Standbys are opened one after the other, those of returning views first | In turns, all finished last, and their substitute got no relief until then |
 
 **No report of current standbys** was built, although the plan had one. The paced promotion of one partition costs its lag times its own rate, which is milliseconds for a typical
@@ -48,7 +49,20 @@ Three alternating runs on a 32-core machine, with several scenarios at once on d
 The standby share was at least 0.996 before each pause, and 0.28 in the last row. In one new run of the busy engines, the primary missed 7% of its commit rate. Moving by partition and the
 shared window of the log's feed have only tests, and no measurement of their own.
 
-RAMP
+### The highest commit rate
+
+The comparison with `0a24ba4` on that machine did not run, because of a wrong option. These are single runs on a shared machine, of `--scale 0.02 --engines 2` with surges up to a
+commit rate factor of 9. Both engines shared one core with busy loops. Each figure is the slowest delivery.
+
+| Share of a core per engine | `0a24ba4` | `69a605c6` | The same with `NO_DEFERRAL` | `72c6e114` | The same, and busy with overdue standbys |
+| --- | --- | --- | --- | --- | --- |
+| 17%, factor 7.5 | 0.35 s | 0.94 s | 4.4 s | 0.19 s | |
+| 17%, factor 9 | 0.17 s | 4.7 s | 5.8 s | 0.75 s | |
+| 12.5%, factor 7.5 | 0.24 s | | | 0.85 s | 0.91 s |
+| 12.5%, factor 9 | 0.61 s | | | 16 s | 6.7 s |
+
+So **two engines still hold less than `0a24ba4`.** In the last run one lost time with its standbys stopped, so its other work costs more than it did. That was not profiled.
+
 
 ## Wrong guesses
 
@@ -56,6 +70,7 @@ RAMP
 - **A budget in bytes** gave standbys many times their share where rows are small. It counts changes now.
 - **The changes that a passive input has kept** trailed like new ones at first, so a standby took up to 2 s to open.
 - **A hold-down after every second failure** kept views away from a restarted engine that lagged once while it caught up.
+- **Overdue standbys were no signal at all** at first, since they had slowed the return of views. But they are the earliest sign that an engine has no spare time.
 - **TIME10 was attributed to moves.** The longest wait was for the index builds of its rewind.
 
 ## What stands in the way

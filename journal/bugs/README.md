@@ -582,7 +582,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
 | U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md) |
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
-| U47 | fixed | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
+| U47 | **partly fixed** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
 | U48 | **partly fixed** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
 | U49 | **open** | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
 | A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |

@@ -48,6 +48,7 @@ impl AvailabilityReporter {
         }
         self.next_update_at = Some(now + UPDATE_INTERVAL);
         let stalls = find_stalls(replica, reader, now);
+        let has_overdue_standbys = replica.has_overdue_standbys();
         let EngineReplica { application, inputs, views, dataflow, load_level, .. } = replica;
         let mut changed_partitions = inputs.take_changed_partitions();
         let mut new_tables = BTreeSet::new();
@@ -78,8 +79,10 @@ impl AvailabilityReporter {
                 self.stalled_partitions.insert(stream.partition);
             }
         }
-        let is_busy = *load_level >= LoadLevel::Recovering;
-        let refuses_standbys = is_busy || !memory_pool.has_room(Priority::Standby);
+        let is_behind = *load_level >= LoadLevel::Recovering;
+        // An engine without time for its standbys has none to serve them either.
+        let is_busy = is_behind || has_overdue_standbys;
+        let refuses_standbys = is_behind || !memory_pool.has_room(Priority::Standby);
         let mut has_changed =
             std::mem::replace(&mut self.report.refuses_standbys, refuses_standbys) != refuses_standbys;
         has_changed |= std::mem::replace(&mut self.report.is_busy, is_busy) != is_busy;

@@ -113,6 +113,11 @@ impl EngineReplica {
         }
     }
 
+    /// Returns whether some deferred records have been due for a whole interval.
+    pub fn has_overdue_standbys(&self) -> bool {
+        self.backlog.deferred.iter_partitions_below(self.standby_schedule.get_overdue_version()).next().is_some()
+    }
+
     pub fn can_apply_deferred_records(&self) -> bool {
         self.find_due_version().is_some_and(|it| self.backlog.deferred.find_due_partition(it).is_some())
     }

@@ -113,6 +113,19 @@ fn drop_the_standbys_that_get_no_time_and_fail_over_to_their_replacements() {
 }
 
 #[test]
+fn move_no_view_of_a_lagging_engine_to_one_without_time_for_its_standbys() {
+    let mut scenario = Scenario::start(true);
+    scenario.run_load(700, 6 * SECOND);
+    let engine = scenario.simulation.cluster.list_nodes(Role::Engine).start;
+    scenario.simulation.cluster.hosts[engine].is_paused = true;
+    scenario.run_load(700, SECOND / 2);
+    scenario.simulation.cluster.hosts[engine].is_paused = false;
+    scenario.run_load(400, SECOND / 2);
+    let metrics = &scenario.simulation.cluster.gateway_metrics;
+    assert_eq!((metrics.engine_failures.get(), metrics.moved_views.get()), (1, 0));
+}
+
+#[test]
 fn recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine() {
     const ROWS_PER_SECOND: i64 = 400;
     let mut scenario = Scenario::start(true);
