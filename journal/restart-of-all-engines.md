@@ -57,7 +57,37 @@ The engine's thread keeps a reference to each part for half a second. A store th
 **A wrong guess.** With the journal the log sent 3 MB, and still spent 1.3 s on it. A base's record index was a sample from up to 64 records earlier, so the log read the last block of each
 idle stream to find nothing. The index is now exact if the base has the input's newest record.
 
+**Its cost.** The thread took 2.2% of the engines' CPU time in one profile at scale 0.04 and 4.5% in another, partly for page faults, since it returns its free pages after each job. With reused
+buffers it took 1.7%. These profiles come from a shared machine.
+
+## On an idle machine
+
+`restart-all-engines` with a shorter window, in three alternating pairs on 32 cores. `6705e12b` also has cheaper reads and first results, which the opening time shows.
+
+| | `540a432` | `6705e12b` |
+| --- | --- | --- |
+| Recovery | 14.0, 25.2, 12.5 s | 10.0, 8.9, 8.5 s |
+| Opening the same tabs | 10.8, 9.4, 11.6 s | 9.7, 7.9, 7.6 s |
+| Whole loads | 0, 1,986, 1,986 | 0, 0, 0 |
+| Histories | 1,652, 1,949, 1,945 | 95, 98, 117 |
+| From the log | 2,074, 4,314, 2,454 MB | 154, 154, 180 MB |
+
+The three event loops are then fully busy, at about 35,000 resumes per second in all. The goal of 4 s needs cheaper views. `6705e12b` also lets a view without a result move to an engine that is
+still recovering. Before, the first replica to return kept all fetches for 2 s. The changes were not timed one by one.
+
+## At full size
+
+`6705e12b` took 40 s. The engines were ready after 2 to 4 s, 90% of the views were open after 20 s, and the rest was a tail on five engines. They loaded 142 inputs and read 320 histories.
+
+| Finding | Change | Evidence |
+| --- | --- | --- |
+| A base that ends within the changes of a rewind has no proof | Recovery takes the newest base that has one, and the journal covers the rest | Five rewinds before a restart at scale 0.015: 24 loads before, and none after |
+| Three engines of the tail wrote up to 135 MB per history. Probably their busiest input had gained over 4 MiB during the restart | The limit is 32 MiB | Not reproduced |
+| Each group of resumes loaded that history again | A history stays for 5 s after its last use | A simulation counts the loads |
+
 ## Left alone
 
-- **Evaluating a changed view once,** at its resume version, and replaying the lane from there. About 4% of the views change during a restart, and their second evaluation finds its rows in memory.
+- **Evaluating a changed view once,** at its resume version, and replaying the lane from there. At full size 4% of the resumes needed a history, and their second evaluation finds its rows in memory.
 - **Journaling the catch-up.** After a second crash within 135 s, an engine fetches the changes since the first one from the log.
+- **Coarser updates while resumes wait.** At full size, the updates of reopened views took about half of each event loop. This is the largest cost that is known and not addressed.
+- **Answering a resume without opening its view** if its partition has not changed. The engine would have to trust the handle, and must open the view soon anyway.

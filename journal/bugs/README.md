@@ -524,7 +524,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME4 | **open** | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
 | TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
-| TIME7 | **open** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
+| TIME7 | **partly fixed** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
 | TIME8 | **partly fixed** | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
 | TIME9 | fixed | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
 | TIME10 | **partly fixed** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
@@ -634,6 +634,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1103 | **partly fixed** | [safe guards of two keys are refused](T1103-safe-guards-of-two-keys.md) |
 | T1104 | **partly fixed** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
 | T1105 | fixed | [a row that either key selects admits both](T1105-row-that-either-key-selects.md) |
+| T1201 | fixed | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
 
 ## Without a number
 

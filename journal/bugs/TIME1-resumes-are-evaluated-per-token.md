@@ -14,3 +14,5 @@ the other resumes of the view find it. A merge per token in slices was rejected 
 **What remains.** Tokens from before the view was opened, or whose deltas have left the ring buffer, still get one evaluation each.
 
 **Test.** `share_the_work_of_many_resumes_of_an_open_view` in `crates/simulation`.
+
+The case above now takes 0.8 s (one run, on a shared machine).

@@ -11,3 +11,5 @@ retries when parts arrived again.
 same share of the thread, and parts that become available are requested at once.
 
 **Test.** `fetch_the_parts_of_a_long_lag_within_10_s` in `crates/reader`.
+
+The case above then took 9.3 s (one run, on a shared machine), of which the engines computed for 8.3 s. Each part was requested from all three replicas. Its first request now goes to one, which was not timed.

@@ -11,7 +11,7 @@ loaded those.
 **Fix.** `RestartingEngines` lists an engine that was ready as ready while it is absent, for up to 5 s, and while it joins again, for up to 60 s. Engines and
 gateways compute their placement from that list, so nothing moves unless the engine stays away.
 
-**Cost.** If both replicas of a partition fail for good, a third engine loads it 5 s later than before.
+**Cost.** Its partitions have one replica meanwhile. If both replicas restart, their views wait ([T1201](T1201-both-replicas-keep-their-placement.md)).
 
 **Test.** `keep_the_other_engines_ready_while_a_crashed_one_restarts` in `crates/simulation`. `load_gained_partitions_only_after_the_failover` took unreadiness as
 the sign that no load had ended, and now counts the loads.

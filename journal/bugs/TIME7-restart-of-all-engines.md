@@ -7,8 +7,8 @@
 **Cause.** Every view is built again, at about 500 µs each. The engines had adopted all their bases, and still received 25 GB from the log: a base lacks the last 90 s of
 changes, and 48,000 resumes needed 8,000 histories. 3,607 inputs were loaded again.
 
-**State.** Open. No fix has been attempted.
+**State.** Partly fixed. [The loads and histories are removed](../restart-of-all-engines.md), and `restart-all-engines` keeps its 10 s. At full size, `6705e12b` still took 40 s, mostly for
+opening views beside the updates of those that were open.
 
-**Test.** The expected failure `resume_from_the_disks_after_a_restart_of_all_engines` in `crates/simulation`. It starts the engines 1 s apart, and counts their loads and histories. Whether that also caused those at full size is not confirmed.
- It does not cover the cost
-of a view, which only a run at full size shows.
+**Test.** `resume_from_the_disks_after_a_restart_of_all_engines` in `crates/simulation` starts the engines 1 s apart, and counts their loads and histories. `tests/engine_restarts.rs` covers
+the journal and the catch-up. Only a run at full size shows the cost of the views.
