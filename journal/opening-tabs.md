@@ -66,6 +66,9 @@ Before sharing, at `ede5ead4`, which also has the first changes of the store and
 
 **Cost.** Tabs get 14% more bytes while they open. Standbys finish later: 3 s after the last tab, 49 to 79% were open, against 65 and 89%. The others are built beside the first commits.
 
+**Sharing** was measured only on a shared machine: `--scale 0.03 --history-scale 0 --engines 3`, with one engine on a tenth of a core, in three alternating pairs. The tabs opened in 13.8, 14.2 and
+16.1 s without it, and in 9.4, 14.2 and 8.3 s with it. It moved 3,300 to 6,700 views. Its effect among equal engines is not measured.
+
 ## A surge of churn
 
 On a shared machine, with `--scale 0.03 --history-scale 0.1 --engines 2 --fault 6s:surge:churn:40:24s`, at `4b88578e`. Both engines shared one core with busy loops. Single runs:
