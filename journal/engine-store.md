@@ -56,6 +56,8 @@ its compaction. The price is that a read passes over replaced rows. It counts th
 
 ## Blocks and compression
 
+[A later entry](store-reads.md) replaces this choice.
+
 One run each, with 50 partitions, before the changes of the next section. The noise of the reads is about ±40%.
 
 | Blocks | Bytes per row | Load | Change, 200 per merge | Board after changes, warm; cold | Page, warm; cold |

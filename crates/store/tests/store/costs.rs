@@ -49,6 +49,16 @@ fn rewrite_each_change_a_bounded_number_of_times() {
 }
 
 #[test]
+fn read_few_bytes_for_neighboring_keys_in_separate_requests() {
+    let mut driver = start_large_store(BY_LIST);
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    (5000..5080).for_each(|list_id| driver.store.read(driver.create_request(index, list_id * 10, 100)));
+    assert_eq!(driver.run_jobs().len(), 80);
+    let read_bytes = driver.config.metrics.read_bytes.get();
+    assert!(read_bytes <= 128 << 10, "{read_bytes} bytes");
+}
+
+#[test]
 fn read_neighboring_keys_with_one_system_call() {
     let mut driver = start_large_store(BY_LIST);
     let index = &create_layout(&[BY_LIST]).list_indexes()[0];
@@ -160,7 +170,10 @@ fn answer_a_burst_of_cached_reads_in_bounded_polls_without_a_job() {
     (0..1000).for_each(|step| driver.store.read(driver.create_request(index, step * ROW_COUNT / 1000, 10)));
     let mut row_counts = Vec::new();
     while row_counts.len() < 1000 {
+        let previous_bytes = driver.config.metrics.read_bytes.get();
         let events = driver.store.poll(driver.now);
+        let read_bytes = driver.config.metrics.read_bytes.get() - previous_bytes;
+        assert!(read_bytes <= 256 << 10, "{read_bytes} bytes in one poll");
         assert!((1..150).contains(&events.len()), "{} answers in one poll", events.len());
         row_counts.extend(events.into_iter().map(|event| match event {
             StoreEvent::Read { response, .. } => ChangeReader::new(&response.rows).count(),
