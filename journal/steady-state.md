@@ -34,6 +34,32 @@ By source line, the largest entries were 2% each. Prefetch instructions together
 | The connections of a view share a merge of deltas, found by its two handles | A gateway that was behind merged and compressed once per tab | One merge per view and pair of versions | Up to 1 MiB per gateway |
 | A home gateway keeps 256 tabs of a partition instead of 128 | Each further tab is on a random gateway, which its engine then writes to | In a model of the peak's tabs and commits, 38 instead of 58 messages from engines per record | In that model the busiest gateway has 2.06 instead of 1.95 times the mean load |
 
+## All changes together
+
+The same commit with and without them. No result was wrong. **The alternating runs show no gain beyond their spread.**
+
+`scripts/measure_targets.py BINARY peak --scale-factor 0.3 --duration 12 --seed 7 -- --warmup 5`, in release builds on a 32-core virtual machine without other work:
+
+| | Without | With |
+| --- | --- | --- |
+| Engine cores | 4.07, 2.82, 3.01 | 3.03, 2.43, 3.12 |
+| Gateway cores | 2.48, 2.14, 2.22 | 2.27, 2.00, 2.30 |
+| Delivery p99 (ms) | 30, 6.5, 6.9 | 8.4, 5.9, 8.7 |
+| `standby_view_share` | 0.63, 0.78, 0.73 | 0.72, 0.85, 0.68 |
+| Seconds that the machine waited for its host | 193, 12, 28 | 114, 8, 84 |
+
+The host's load decided the figures, and the warm-up was too short: engines were still opening standbys. In the only quiet pair, engines took 14% less.
+
+Both builds at once on four cores of the shared machine, with all standbys open, at `--scale 0.03 --history-scale 0 --engines 2 --gateways 4` and seeds 2, 3 and 4:
+
+| | Without | With |
+| --- | --- | --- |
+| Engine cores | 0.358, 0.367, 0.341 | 0.337, 0.353, 0.329 |
+| Gateway cores | 0.277, 0.292, 0.268 | 0.276, 0.288, 0.267 |
+| Engines' memory (MiB) | 987, 1,054, 1,044 | 1,014, 1,050, 1,073 |
+
+So engines gained 4 to 6% there and gateways nothing, and tabs received 0.7% more bytes.
+
 ## What did not help
 
 | Tried | Result |
