@@ -68,9 +68,4 @@ Each machine started its share of the nodes, and sampled its own counters. The o
 
 SIGKILL went to one engine machine at 610 s, to all engines at 690 s, and to all nodes at 867 s. Raise the generator's `UNAVAILABILITY_TIMEOUT` before you repeat the last step.
 
-## Questions for the next runs
-
-Written before any machine was started. One machine holds 22% of the rows and has no spare core at the peak, so it cannot answer them. The machines are the same 65, so that the figures compare.
-
-1. With all rows on disk and 24 engines, what does a view cost after the redesign of reads and first results, and what bounds the opening of 2M subscriptions then?
-2. Do a restart of all engines and ten times the churn keep their 10 s, and does three times the peak hold?
+[Two later runs](full-size-after-speed.md) measured the redesign of reads, restarts and standbys.

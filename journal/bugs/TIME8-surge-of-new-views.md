@@ -12,7 +12,8 @@
 
 **Fix.** Standbys start only in idle polls, the second replica takes queued fetches, and such a group is answered at a version under 1 s old. [The journal](../opening-tabs.md) has the rules and the figures.
 
-**State.** With only the first fix, a run at full size still had first results of 24 s and deliveries of 6.3 s, on two engines. The cause of those deliveries is not known, and no test shows them.
+**State.** Fixed. [At full size](../full-size-after-speed.md), `13b1adcf` had first results of at most 6.5 s and deliveries of 0.57 s, in one run. With only the first fix they took 24 s and 6.3 s, on two engines.
+The cause of those deliveries was not confirmed.
 
 **Tests.** `answer_a_surge_of_new_views_that_the_engines_hold_without_standbys` in `crates/simulation`. In `crates/gateway`, those of `sharing.rs`, and
 `answer_at_a_recent_version_once_the_slow_subscription_of_a_group_is_removed`.
