@@ -9,6 +9,7 @@ every node ready while none was active. The source then found that the slot did 
 The source's answer was the documented one, and its continuity proof has no race. With the simulated primary, the same gap gave the first write status 503.
 
 **Fix.** `up`, `dev` and `demo` also wait until a writer answers `/v1/status`, which a source does only once a commit of its stream is durable.
+Since [T1301](T1301-readiness-depends-on-the-admin-token.md), they read that state from `/metrics`.
 
 Making a standby unready until another writer is active was rejected: the loss of the active writer would then also remove its successor from a load balancer.
 

@@ -635,6 +635,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1104 | **partly fixed** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
 | T1105 | fixed | [a row that either key selects admits both](T1105-row-that-either-key-selects.md) |
 | T1201 | fixed | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
+| T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 
 ## Without a number
 

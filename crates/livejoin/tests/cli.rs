@@ -282,6 +282,17 @@ fn read_a_secret_from_a_file_and_refuse_it_as_an_argument() {
 }
 
 #[test]
+fn wait_for_an_active_primary_that_has_another_admin_token() {
+    let secret = "a-test-secret-of-at-least-32-bytes";
+    let project = Project::create();
+    fs::write(project.get_path().join("token"), secret).unwrap();
+    let primary_arguments = "--primaries 1 --primary-arg=--admin-token-file=token --primary-arg=--standby-delay=2s";
+    let _cluster = project.start_cluster(&format!("{UP_COMMAND_LINE} --log-servers 1 --engines 1 {primary_arguments}"));
+    let url = format!("{}/v1/status", project.read_manifest()["primary_urls"][0].as_str().unwrap());
+    assert!(is_successful(|client| client.get(&url).bearer_auth(secret)), "the primary is not active");
+}
+
+#[test]
 fn require_a_certificate_or_allow_plaintext_on_a_non_loopback_address() {
     let project = Project::create();
     for (options, expected_message) in [

@@ -25,7 +25,7 @@ mod session;
 mod statistics;
 mod workload;
 
-pub use bench::{BenchOptions, run_bench};
+pub use bench::{BenchOptions, find_metric, run_bench};
 pub use client::sign_token;
 pub use session::Endpoints;
 pub use workload::{BOARDS_FILES, write_boards_application};

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use directory_lock::lock_data_directory;
 pub use layout::{ClusterOptions, UpstreamOptions};
+use livejoin_load::find_metric;
 pub use manifest::{Manifest, ManifestNode};
 use process::{Launcher, NodeEvent};
 pub use secrets::{ADMIN_TOKEN_VARIABLE, JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
@@ -29,6 +30,9 @@ pub const DEPLOY_MARKER_FILE_NAME: &str = "deployed";
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READINESS_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The gauges that are 1 on a primary, or a source, that confirms commits.
+const ACTIVE_WRITER_METRICS: [&str; 2] = ["livejoin_primary_is_active", "livejoin_postgres_is_streaming"];
 
 pub struct LocalCluster {
     data_directory: PathBuf,
@@ -80,11 +84,10 @@ impl LocalCluster {
     ) -> anyhow::Result<()> {
         let nodes = self.manifest.nodes.clone();
         let primary_urls = self.manifest.primary_urls.clone();
-        let admin_token = read_secret(&self.data_directory, ADMIN_TOKEN_VARIABLE)?;
         let readiness = async {
             let client = create_probe_client()?;
             wait_for_readiness(&client, &nodes).await;
-            wait_for_active_writer(&client, &primary_urls, &admin_token).await;
+            wait_for_active_writer(&client, &primary_urls).await;
             final_step.await
         };
         tokio::pin!(readiness);
@@ -145,11 +148,10 @@ async fn wait_for_readiness(client: &reqwest::Client, nodes: &[manifest::Manifes
 }
 
 /// Every writer starts as a standby, and a standby is ready. So `/readyz` does not show that a commit would be confirmed.
-async fn wait_for_active_writer(client: &reqwest::Client, primary_urls: &[String], admin_token: &str) {
+async fn wait_for_active_writer(client: &reqwest::Client, primary_urls: &[String]) {
     let mut report_time = Instant::now() + READINESS_REPORT_INTERVAL;
     for url in primary_urls.iter().cycle() {
-        let request = client.get(format!("{url}/v1/status")).bearer_auth(admin_token);
-        if request.send().await.is_ok_and(|response| response.status().is_success()) {
+        if is_writer_active(client, url).await.unwrap_or(false) {
             return;
         }
         if Instant::now() >= report_time {
@@ -158,4 +160,10 @@ async fn wait_for_active_writer(client: &reqwest::Client, primary_urls: &[String
         }
         tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
+}
+
+/// Reads `/metrics`, which needs no authentication: `--primary-arg` can give the writers another admin token.
+async fn is_writer_active(client: &reqwest::Client, url: &str) -> reqwest::Result<bool> {
+    let metrics = client.get(format!("{url}/metrics")).send().await?.text().await?;
+    Ok(ACTIVE_WRITER_METRICS.iter().any(|name| find_metric(&metrics, name) == Some(1.0)))
 }

@@ -49,6 +49,7 @@ use options::Upstream;
 use postgres::{PostgresReport, PostgresRun};
 use report::{Measurements, Report};
 use resources::ResourceSamples;
+pub use resources::find_metric;
 use restarts::Restarter;
 use series::SeriesWriter;
 
