@@ -48,7 +48,7 @@ Shares are of the machines of the limiting role, over the whole phase. Half and 
 | Three times the commits: delivery | 2 s as the goal | 3.2 s | 7.9 s | 0.58 s |
 | A rewind of 2 s | 2 s | 7.2 s | 1.0 s | 0.93 s |
 | One machine's two engines crash: delivery; inputs that the others load | 2 s | 1.5 s; 5,656 | | 0.41 s; 0 |
-| No fault: slowest delivery | 2 s | 6.9 s, on a starved gateway | 0.69 s | **2.3 s,** while two engines were starved |
+| No fault: slowest delivery | 2 s | 6.9 s, on a starved gateway | 0.69 s | **2.3 s,** while the host took about 40% of three engine machines |
 | No fault: moved views per second | | 1,550 | 9 | 230 |
 
 The release's 500 µs cover the 60 s until all standbys were open, and the later figures only the opening. At three times the commits, the host took 9% of the primaries' machines in the
@@ -56,7 +56,7 @@ first of the two runs and under 1% in the second, so that gain is not only the c
 
 ## What stands in the way
 
-- **The event loop's time per view.** It is about 260 µs here, twice that of [an idle machine](opening-tabs.md), and the store's threads add 100. The rows and keys per view have hardly changed:
+- **The event loop's time per view.** It is about 260 µs here, against 108 on [an idle machine](opening-tabs.md) without stored history. The other threads add 100. The rows and keys per view have hardly changed:
   16 reads, and 190 rows through the operators. [Counts still hold their rows](first-results.md), and [reads still decode whole rows](store-reads.md).
 - **The second run's later changes gained nothing per view.** Reads from the cache moved onto the event loop, compression added work there, and a smaller share of the opened views were standbys, which cost less.
 - **Cold pages.** In the first run, the page cache held 70% of a machine's 9.4 GB of rows. The store's threads then took 30% of that machine, three quarters of it in the kernel: copies, zeroing pages, and the virtual disk.
