@@ -525,7 +525,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
 | TIME7 | **partly fixed** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |
-| TIME8 | **partly fixed** | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
+| TIME8 | fixed | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
 | TIME9 | fixed | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
 | TIME10 | **partly fixed** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
 | TOOL1 | fixed | [HAProxy kept tabs from the ready gateway](TOOL1-haproxy-prefers-unavailable-gateways.md) |

@@ -15,4 +15,7 @@ A scaled-down run showed a larger cause: the rewind's index builds ([TIME5](TIME
 **Remaining.** The cluster recovers, but needed 14.6 and 16.4 s instead of 10. Only 28% of the views had a standby before the faults, so the others were rebuilt, as in
 [C5](C5-takeover-delays-healthy-engines.md), whose expected failure covers that.
 
+Those runs were shorter and smaller than the original. One run of the original command with `13b1adcf`, on 12 cores that compilers also used, still collapsed: 183,547 deliveries were missing 45 s after the load.
+Its deliveries took 4.3 s before any fault, and no view had a standby, so it was overloaded throughout the load.
+
 **Test.** `recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine` in `crates/simulation`, which was an expected failure with a delay of 16 s.
