@@ -217,7 +217,7 @@ impl Cluster {
                     standby_interval: config.standby_interval,
                     pending_bytes_max,
                     limits,
-                    memory_pool: Default::default(),
+                    memory_pool: config.engine_memory_pool.clone().unwrap_or_default(),
                     storage,
                 };
                 self.hosts[node].has_page_cache = seed / 48 % 2 == 0;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use livejoin_cluster::MemoryPool;
 use livejoin_dataflow::Limits;
 use livejoin_gateway::GatewayConfig;
 use livejoin_test_network::Conditions;
@@ -53,6 +54,8 @@ pub struct SimulationConfig {
     pub standby_interval: Duration,
     /// The memory of the concurrent evaluations of resumes.
     pub resume_bytes_max: Option<usize>,
+    /// The pool of the engines that start from now on, which they share. If absent, each has the default pool.
+    pub engine_memory_pool: Option<MemoryPool>,
     /// The probability that an engine starts without a store.
     pub in_memory_probability: f64,
     /// Results are small here, so only a low limit gives tenants lanes of their own.
@@ -93,6 +96,7 @@ impl Default for SimulationConfig {
             history_bytes_max: 256 << 20,
             unwritten_bytes_max: None,
             resume_bytes_max: None,
+            engine_memory_pool: None,
             pending_bytes_max: 256 << 20,
             standby_interval: livejoin_engine::STANDBY_INTERVAL,
             in_memory_probability: 0.25,
@@ -141,6 +145,7 @@ impl SimulationConfig {
             history_bytes_max: choose_value(random, &[500, 5000, default.history_bytes_max]),
             unwritten_bytes_max: None,
             resume_bytes_max: None,
+            engine_memory_pool: None,
             pending_bytes_max: choose_value(random, &[1000, 10_000, default.pending_bytes_max]),
             in_memory_probability: default.in_memory_probability,
             shared_work_max,

@@ -93,15 +93,20 @@ pub struct Answer {
 }
 
 impl Client {
-    /// Connects with one subscription per entry of `subscriptions`. A null token asks for a first result.
-    pub fn connect(simulation: &mut Simulation, subscriptions: &[(UserView, &Value)]) -> Self {
+    pub fn connect_user(simulation: &mut Simulation, user_id: i64) -> Self {
         let node = simulation.cluster.list_nodes(Role::Gateway).start;
         let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else {
             panic!("the gateway is down")
         };
         let connection = gateway.open_connection(&endpoint).unwrap();
         let client = Self { connection, opened_at: simulation.get_time() };
-        client.send_message(simulation, json!({"type": "hello", "token": sign_token(subscriptions[0].0.user_id)}));
+        client.send_message(simulation, json!({"type": "hello", "token": sign_token(user_id)}));
+        client
+    }
+
+    /// Connects with one subscription per entry of `subscriptions`. A null token asks for a first result.
+    pub fn connect(simulation: &mut Simulation, subscriptions: &[(UserView, &Value)]) -> Self {
+        let client = Self::connect_user(simulation, subscriptions[0].0.user_id);
         client.add_subscriptions(simulation, 0, subscriptions);
         client
     }
@@ -130,15 +135,20 @@ impl Client {
         gateway.handle_client_message(&endpoint, self.connection, &message.to_string());
     }
 
-    /// Returns the unread messages.
+    /// Returns the unread messages, none of which may be an error.
     pub fn take_messages(&self, simulation: &mut Simulation) -> Vec<Value> {
+        let messages = self.take_messages_and_errors(simulation);
+        messages.iter().for_each(|message| assert_ne!(message["type"], "error", "{message}"));
+        messages
+    }
+
+    pub fn take_messages_and_errors(&self, simulation: &mut Simulation) -> Vec<Value> {
         let node = simulation.cluster.list_nodes(Role::Gateway).start;
         let Some(Process::Gateway(gateway)) = &mut simulation.cluster.hosts[node].process else {
             panic!("the gateway is down")
         };
         let texts = std::mem::take(&mut gateway.get_transport_mut().get_socket_mut(self.connection).messages);
-        let messages = texts.iter().map(|text| serde_json::from_slice::<Value>(text).unwrap());
-        messages.inspect(|message| assert_ne!(message["type"], "error", "{message}")).collect()
+        texts.iter().map(|text| serde_json::from_slice(text).unwrap()).collect()
     }
 
     /// Returns the unread messages that have results.

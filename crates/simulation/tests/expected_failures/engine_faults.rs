@@ -87,6 +87,36 @@ fn keep_the_other_engines_ready_while_a_crashed_one_restarts() {
     }
 }
 
+/// Restarts `restart_count` of four engines without a connection to the log. Returns the time until all tabs are current.
+fn measure_takeover(restart_count: usize) -> Duration {
+    let mut simulation = start_four_engines();
+    let [engines, servers] = [Role::Engine, Role::Log].map(|role| simulation.cluster.list_nodes(role));
+    for engine in engines.take(restart_count) {
+        simulation.cluster.crash_process(engine, false);
+        let directions = servers.clone().flat_map(|server| [(engine, server), (server, engine)]);
+        simulation.cluster.network.block_directions(directions);
+        simulation.cluster.start_process(engine).unwrap();
+    }
+    let restarted_at = simulation.get_time();
+    measure_delays(&mut simulation, SECOND);
+    while (0..simulation.tabs.len()).any(|tab| simulation.find_staleness(tab).is_some()) {
+        assert!(simulation.get_time() - restarted_at < 90 * SECOND, "the tabs stay stale");
+        simulation.run_for(SECOND);
+    }
+    simulation.get_time() - restarted_at
+}
+
+#[test]
+#[should_panic(expected = "T1201: the takeover from an unready majority waits for the restart timeout")]
+fn take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready() {
+    let [initial_delay, delay] = [2, 3].map(measure_takeover);
+    assert!(initial_delay <= 10 * SECOND, "{initial_delay:?}");
+    assert!(
+        delay <= 10 * SECOND,
+        "T1201: the takeover from an unready majority waits for the restart timeout: {delay:?}"
+    );
+}
+
 #[test]
 #[should_panic(expected = "U49: the other engines load the partitions of a restarting one")]
 fn load_no_partition_on_other_engines_during_a_rolling_restart() {

@@ -29,10 +29,19 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-/// Returns by how many bytes the heap of this thread grows at most during `run_action`.
-pub fn measure_peak_growth(run_action: impl FnOnce()) -> usize {
+pub fn reset_heap_growth() {
     HEAP_BYTES.set(0);
     PEAK_HEAP_BYTES.set(0);
+}
+
+/// Returns by how many bytes the heap of this thread has grown since `reset_heap_growth`, or 0 if it has shrunk.
+pub fn get_heap_growth() -> usize {
+    HEAP_BYTES.get().max(0).cast_unsigned()
+}
+
+/// Returns by how many bytes the heap of this thread grows at most during `run_action`.
+pub fn measure_peak_growth(run_action: impl FnOnce()) -> usize {
+    reset_heap_growth();
     run_action();
     PEAK_HEAP_BYTES.get().cast_unsigned()
 }

@@ -2,10 +2,12 @@
 
 mod client;
 mod engine_faults;
+mod filter_shapes;
 mod heap;
 mod large_inputs;
 mod large_results;
 mod lost_commits;
+mod memory_pool;
 mod resume_delays;
 mod resume_resets;
 mod saturation;
