@@ -634,7 +634,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1103 | **partly fixed** | [safe guards of two keys are refused](T1103-safe-guards-of-two-keys.md) |
 | T1104 | **partly fixed** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
 | T1105 | fixed | [a row that either key selects admits both](T1105-row-that-either-key-selects.md) |
-| T1201 | fixed | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
+| T1201 | **partly fixed** | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
+| T1202 | **partly fixed** | [JSON documents take more of an engine's disk than in `540a432`](T1202-json-rows-take-more-disk.md) |
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 
 ## Without a number

@@ -7,3 +7,6 @@
 **Cause,** not traced. The operators' tables grow by doubling, so a rebuild above half of the rows reaches the same capacity.
 
 **Test.** None. The dataflow's `row_capacity` does not show it: after 24 of 50 views are closed and the lane is rebuilt, it equals that of 26 new views. A test must count allocated bytes.
+
+An attempt in the simulation, which counts the heap, did not reproduce it. With views of a `count(DISTINCT ...)` over a join, 29 and 30 further views fit, against 30 and 31 if the closed ones were
+never opened. With large results the counts were erratic, probably because all simulated nodes share that heap: no fewer views fit, but the engine then ended 63 to 81 views instead of at most 2.

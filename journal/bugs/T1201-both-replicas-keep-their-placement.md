@@ -12,4 +12,5 @@ cases now take 5.4 and 3.2 s (one run each, on a shared machine).
 
 **What remains.** If most engines restart and cannot become ready, the few others still take over only after 60 s. A shorter time would make the first engines of a slow restart load all partitions.
 
-**Test.** `take_over_early_from_a_minority_with_both_replicas_of_a_partition` in `crates/cluster`.
+**Test.** `take_over_early_from_a_minority_with_both_replicas_of_a_partition` in `crates/cluster`. The remainder is the expected failure
+`take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready` in `crates/simulation`: tabs wait 61 s if three of four engines cannot reach the log.

@@ -12,5 +12,6 @@
 If it takes over anyway, it treats the refusal as a migration, and other queries with row level security wait for `--migration-timeout`. `livejoin check` finds such a query before the upgrade.
 
 **Test.** `become_ready_before_the_upgrade_is_finalized_with_a_query_that_only_the_next_cluster_version_refuses`.
+The remainder has no expected failure: the standby's check and the migration timeout need a real PostgreSQL and real time.
 
 **Cost.** None.

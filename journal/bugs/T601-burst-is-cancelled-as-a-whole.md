@@ -15,4 +15,8 @@ split hydrations too, and `answer_a_burst_of_one_tenant_and_then_admit_another` 
 **Cost.** A split discards up to a third of the free bytes' worth of work.
 
 **Open.** A view is refused only once the large views before it in its lane have finished. In the case above 31 users got a result, and refusals took 1.6 to 16.2 s in a debug build
-on a busy machine, where the limit is 5 s. An earlier refusal needs an estimate of a view's size before it runs. No expected failure shows this, since the delay depends on the CPU.
+on a busy machine, where the limit is 5 s. An earlier refusal needs an estimate of a view's size before it runs. The expected failure
+`refuse_within_5_s_the_views_of_a_burst_that_do_not_fit` in `crates/simulation` shows this with a simulated cost per row.
+
+The views of many tenants are refused late even if rows cost no time. In the simulation, 13 refusals came 0.5 s apart, the last after 13.1 s. That is the shortest duration of a
+reclamation, so probably each refusal waits for its own. It was not run on real processes. Its expected failure is `refuse_within_5_s_the_views_of_many_tenants_that_do_not_fit`.

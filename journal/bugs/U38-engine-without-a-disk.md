@@ -9,4 +9,4 @@ transaction arrive. A resume whose past result alone takes a quarter of a full p
 
 **State.** Open. Many small views and budgets from 256 MiB are fixed, and other resumes are refused with `unavailable` instead of reset.
 
-**Test.** The expected failure `keep_an_engine_without_a_disk_within_its_budget`. The other cases have none.
+**Test.** The expected failures `keep_an_engine_without_a_disk_within_its_budget` and, for U19, `keep_the_token_of_a_resume_whose_past_result_fills_the_pool`. The other cases have none.

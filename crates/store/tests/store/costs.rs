@@ -279,3 +279,37 @@ fn compress_text_and_never_enlarge_rows() {
         assert!(compressed_bytes <= plain_bytes * ratio_max, "{compressed_bytes} of {plain_bytes} bytes");
     }
 }
+
+#[test]
+#[should_panic(expected = "T1202: JSON documents take more disk space than in blocks compressed with LZ4")]
+fn store_json_documents_as_compactly_as_lz4_blocks() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let prose = "Login fails after the upgrade of the browser, because the session cookie is no longer sent with a \
+        redirect. To reproduce it, open a private window, enter any valid password, and wait for the dashboard. The \
+        expected page has a list of projects; instead, the form appears again without an error message.";
+    let mut create_paragraph = |_| {
+        let text = &prose[random.random_range(0..prose.len() - 25)..][..25];
+        let attributes = r#""type":"paragraph","attrs":{"textAlign":"left","indent":0}"#;
+        format!(r#"{{{attributes},"content":[{{"type":"text","marks":[],"text":"{text}"}}]}}"#)
+    };
+    let mut rows = Vec::new();
+    for id in 0..5000 {
+        let paragraphs = Vec::from_iter((0..4).map(&mut create_paragraph)).join(",");
+        let title = &format!(r#"{{"type":"doc","content":[{paragraphs}]}}"#);
+        Item { id, list_id: id, rank: id, title }.append_put(&mut rows);
+    }
+    // `540a432` compressed blocks of this size.
+    let expected_bytes: usize = rows.chunks(16 << 10).map(|block| lz4_flex::block::compress(block).len()).sum();
+    let [primary_index_bytes, total_bytes] = [create_layout(&[]), create_layout(&[BY_LIST])].map(|layout| {
+        let mut driver = Driver::new(StoreConfig::default());
+        driver.load_rows(&layout, rows.clone());
+        driver.config.metrics.disk_bytes.get() as usize
+    });
+    // The primary index has no titles.
+    let byte_count = total_bytes - primary_index_bytes;
+    assert!(
+        byte_count <= expected_bytes * 5 / 4,
+        "T1202: JSON documents take more disk space than in blocks compressed with LZ4: {byte_count} bytes, \
+         against {expected_bytes}"
+    );
+}
