@@ -1,6 +1,7 @@
 //! Open bugs that delay deliveries, scaled down: slow disks replace millions of rows. Times are simulated.
 
 mod client;
+mod deploy_replies;
 mod engine_faults;
 mod filter_shapes;
 mod heap;
