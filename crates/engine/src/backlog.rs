@@ -246,6 +246,11 @@ impl Backlog {
     }
 
     fn queue_record(&mut self, input: InputId, record: QueuedRecord) {
+        let version = record.range.version;
+        debug_assert!(
+            !self.deferred.has_record_below(input, version),
+            "the record at {version:?} overtakes a deferred record of {input:?}"
+        );
         self.queued_bytes += record.get_bytes();
         let records = self.queues.entry(input).or_default();
         self.ready_inputs.extend(records.is_empty().then_some(input));

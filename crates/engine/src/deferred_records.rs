@@ -63,8 +63,17 @@ impl DeferredRecords {
     /// Returns a frontier below the deferred records of `input`, if it has any.
     #[inline]
     pub fn find_frontier(&self, input: InputId) -> Option<Frontier> {
+        self.find_stream(input)?.frontier
+    }
+
+    pub fn has_record_below(&self, input: InputId, version: Version) -> bool {
+        self.find_stream(input).and_then(|it| it.records.front()).is_some_and(|record| record.range.version < version)
+    }
+
+    #[inline]
+    fn find_stream(&self, input: InputId) -> Option<&DeferredStream> {
         let InputId::Stream(StreamId { table, partition }) = input else { return None };
-        self.partitions.get(&partition)?.streams.iter().find(|stream| stream.table == table)?.frontier
+        self.partitions.get(&partition)?.streams.iter().find(|stream| stream.table == table)
     }
 
     /// A partition without deferred records waits from `version` on.

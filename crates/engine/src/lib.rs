@@ -28,6 +28,7 @@ mod partitions;
 mod past_results;
 mod recent_events;
 mod record_parts;
+mod record_routing;
 mod releases;
 mod replacements;
 mod replica;

@@ -10,14 +10,12 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
 use livejoin_data::{InputId, PartitionId, StreamId};
 use livejoin_progress::Version;
 use livejoin_reader::LogReader;
 use rustc_hash::FxHashSet;
 
-use crate::backlog::VersionRange;
-use crate::deferred_records::{DeferredRecord, DeferredStream};
+use crate::deferred_records::DeferredStream;
 use crate::load::LoadLevel;
 use crate::replica::EngineReplica;
 
@@ -48,52 +46,6 @@ impl Default for PartitionViews {
 }
 
 impl EngineReplica {
-    /// Defers a small record of an active `input` if its partition is a standby, or has deferred records. Returns whether it did.
-    #[inline]
-    pub fn try_defer_record(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
-        let InputId::Stream(stream) = input else { return false };
-        let is_standby = match self.views.partitions.get(&stream.partition) {
-            Some(views) => views.served_count == 0,
-            None => self.backlog.deferred.has_partition(stream.partition),
-        };
-        let part = parts.first().filter(|part| parts.len() == 1 && !self.backlog.is_record_large(part.len()));
-        is_standby && self.defer_part(stream, range, part)
-    }
-
-    /// Defers the changes that `input` has kept while it was passive, unless its partition is served. Returns whether it did.
-    pub fn try_defer_kept_changes(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
-        let part = parts.first().filter(|_| parts.len() == 1);
-        let Some(stream) = self.find_unserved_stream(input) else { return false };
-        let is_deferred = self.defer_part(stream, range, part);
-        // No view of `input` can start below them.
-        self.backlog.deferred.expedite_records(stream.partition, range.version, self.dataflow.get_standby_version());
-        is_deferred
-    }
-
-    pub fn try_defer_rewind(&mut self, input: InputId, range: VersionRange) -> bool {
-        let Some(stream) = self.find_unserved_stream(input) else { return false };
-        self.backlog.deferred.add_record(stream, DeferredRecord { range, changes: None }, range.version);
-        true
-    }
-
-    fn find_unserved_stream(&self, input: InputId) -> Option<StreamId> {
-        let InputId::Stream(stream) = input else { return None };
-        self.views.partitions.get(&stream.partition).is_none_or(|views| views.served_count == 0).then_some(stream)
-    }
-
-    /// Without a `part` or room for it, queues the partition's deferred records instead, and returns false.
-    #[inline]
-    fn defer_part(&mut self, stream: StreamId, range: VersionRange, part: Option<&Bytes>) -> bool {
-        let Some(part) = part.filter(|part| self.backlog.can_defer(part.len())) else {
-            self.backlog.queue_deferred_records(stream.partition);
-            return false;
-        };
-        // Kept changes are old, but have not waited.
-        let due_version = range.version.max(self.dataflow.get_standby_version());
-        self.backlog.deferred.add_record(stream, DeferredRecord { range, changes: Some(part.clone()) }, due_version);
-        true
-    }
-
     /// Must follow a view of `partition` becoming served, before the next step and the next frontier.
     pub fn serve_partition(&mut self, partition: PartitionId) {
         if let Some(version) = self.backlog.queue_deferred_records(partition) {

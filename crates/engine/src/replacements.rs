@@ -20,9 +20,9 @@ use livejoin_reader::{InvalidationCause, LogReader, SnapshotId, SnapshotOutcome}
 use livejoin_store::BaseVersion;
 
 use crate::backlog::VersionRange;
-use crate::bases::Bases;
 use crate::gateways::Gateways;
 use crate::input_manager::create_source;
+use crate::record_routing::RecordKind;
 use crate::replica::EngineReplica;
 
 /// The memory that a kept record takes besides its changes.
@@ -173,13 +173,10 @@ impl EngineReplica {
         if has_views {
             self.activate_input(input, now);
         }
+        // The journal received these records when they arrived.
         for (range, parts) in records {
-            let try_keep_record = |bases: &mut Bases| bases.try_keep_record(&self.dataflow, input, range, &parts, now);
-            if parts.is_empty() {
-                self.queue_rewind(input, range, now);
-            } else if !self.bases.as_mut().is_some_and(try_keep_record) {
-                self.backlog.queue_changes(input, range, &parts);
-            }
+            let kind = if parts.is_empty() { RecordKind::Rewind } else { RecordKind::Replayed };
+            self.route_record(input, range, &parts, kind, now);
         }
         true
     }

@@ -25,6 +25,7 @@ use crate::input_manager::InputManager;
 use crate::load::LoadLevel;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
+use crate::record_routing::RecordKind;
 use crate::replacements::Replacements;
 use crate::standby_schedule::StandbySchedule;
 use crate::standbys::Promotions;
@@ -281,19 +282,7 @@ impl EngineReplica {
     pub fn queue_rewind(&mut self, input: InputId, range: VersionRange, now: Instant) {
         self.replacements.add_record(input, range, &[]);
         self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
-        self.activate_input(input, now);
-        if !self.try_defer_rewind(input, range) {
-            self.backlog.queue_rewind(input, range);
-        }
-    }
-
-    pub fn activate_input(&mut self, input: InputId, now: Instant) {
-        let Some(bases) = &mut self.bases else { return };
-        for segment in bases.activate_input(&mut self.dataflow, input, now) {
-            if !self.try_defer_kept_changes(input, segment.range, &segment.changes) {
-                self.backlog.queue_changes(input, segment.range, &segment.changes);
-            }
-        }
+        self.route_record(input, range, &[], RecordKind::Rewind, now);
     }
 
     pub fn apply_changes(
@@ -308,11 +297,8 @@ impl EngineReplica {
         if let Some(bases) = &mut self.bases {
             bases.add_journal_record(input, range, parts, now);
             bases.limit_changes(&self.dataflow, &self.backlog, reader, input, parts.iter().map(Bytes::len).sum());
-            if bases.try_keep_record(&self.dataflow, input, range, parts, now) {
-                return;
-            }
         }
-        if !self.try_defer_record(input, range, parts) {
+        if !self.route_record(input, range, parts, RecordKind::New, now) {
             self.served_change_count += self.apply_record(reader, input, range, parts);
         }
     }

@@ -91,6 +91,49 @@ fn keep_results_exact_after_a_fault_during_the_load_of_a_further_column() {
     }
 }
 
+/// While the engine loads a further column, discards one commit and adds others. Returns once it has applied the replacement.
+fn rewind_during_replacement(simulation: &mut Simulation) {
+    let metrics = simulation.cluster.engine_metrics.clone();
+    let loaded_count = metrics.loaded_inputs.get();
+    deploy_further_column(simulation);
+    simulation.run_for(SECOND / 2);
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    commit_operations(simulation, vec![create_issue(10_000, 0)]);
+    simulation.run_for(SECOND / 5);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    for id in 10_001..10_005 {
+        simulation.run_for(SECOND / 5);
+        commit_operations(simulation, vec![create_issue(id, 0)]);
+    }
+    simulation.run_for(SECOND / 5);
+    assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
+    assert_eq!(metrics.loaded_inputs.get(), loaded_count, "the load ended before the last commit");
+    simulation.run_until_satisfied(|_| (metrics.loaded_inputs.get() == loaded_count).then(|| "no replacement".into()));
+}
+
+#[test]
+fn apply_a_rewind_before_the_later_records_of_a_replacement() {
+    for in_memory_probability in [0.0, 1.0] {
+        let mut simulation = start_simulation(1, in_memory_probability, 1);
+        rewind_during_replacement(&mut simulation);
+        simulation.verify_convergence();
+        assert_eq!(simulation.cluster.engine_metrics.reader.frontier_violations.get(), 0);
+    }
+}
+
+#[test]
+fn restart_with_the_records_that_followed_a_rewind_during_a_replacement() {
+    let mut simulation = start_simulation(1, 0.0, 1);
+    rewind_during_replacement(&mut simulation);
+    commit_operations(&mut simulation, vec![create_issue(20_000, 0)]);
+    // The engine writes this commit to its journal.
+    simulation.run_for(2 * SECOND);
+    simulation.cluster.crash_process(simulation.cluster.list_nodes(Role::Engine).start, false);
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    assert!(simulation.cluster.engine_metrics.adopted_bases.get() > 0);
+}
+
 /// Deploys `batch_size` unrelated changes at once, more often than one engine's lag, and rewinds to the head if `has_forks`.
 /// Returns the longest time for which a tab had no update while `is_counted` held for its stale cause.
 fn measure_stall_under_frequent_deploys(
