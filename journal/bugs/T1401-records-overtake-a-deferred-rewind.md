@@ -20,3 +20,4 @@ take all deferred records of a partition in order. An input becomes passive only
 **Tests.** `apply_a_rewind_before_the_later_records_of_a_replacement` and `restart_with_the_records_that_followed_a_rewind_during_a_replacement` in `crates/simulation/tests/deploys.rs`.
 An existing test of that file already produced the wrong order, but checked only the results, which were right there. The backlog now has a debug assertion that no record
 overtakes a deferred one, so that test fails without the fix too, and every seed checks the order.
+The 400 random seeds still do not reach this case: they pass with the assertion and without the fix. Their tables are small, so a replacement probably loads too quickly.
