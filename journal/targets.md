@@ -11,15 +11,15 @@ The new tests of the engines' memory were not run against the unfixed code.
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
 | --- | --- | --- | --- |
 | Leaks | LEAK1 to 5, 7 to 10, 12 to 15; U7, U20, U25, U27, N1101, N1102, E3 | LEAK6, LEAK11, U28, U29, E11 | |
-| Wrong answers | WRONG1, 2, 4 to 11; U5, by its documentation | WRONG3, E6 | A16b, A17, N302, U10 |
-| Memory | MEM1 to 6, J1 to J3, U37. U36 by its peak of 292 MiB, not in a cgroup. U24's cause, without a test of its own | U19, U38, U44, U45 | U35 |
+| Wrong answers | WRONG1, 2, 4 to 11; N1410; U5, by its documentation | WRONG3, E6 | A16b, A17, N302, U10 |
+| Memory | MEM1 to 6, J1 to J3, U37, U45. U36 by its peak of 292 MiB, not in a cgroup. U24's cause, without a test of its own | U19, U38, U44 | U35 |
 | Source | PG2 to 7, 9, 10; U18, U40, U80 | PG1, PG8, PG11. N91, N22, K19, N874 and U21 cause no reset now, but still a copy | H23, H24, N151, U43, D2, D4 |
-| Time limits | | | TIME1 to 10, U47 to U49, and the others of speed and recovery: not begun |
+| Time limits | TIME1, 2, 5, 6, 8, 9 | | Improved, but beyond their limits: TIME7, TIME10, U47, U48. Not begun: TIME3, TIME4, C5, U49 and the others of recovery |
 | Tools | TOOL1 to 11, 15, 17, 18, 21, 25 | TOOL16 | TOOL12 to 14, 19, 20, 22 to 24 |
 
 Given up: [U13](bugs/U13-old-client-gets-rewound.md), since no server can change what an old client does with an unknown code.
 
-No expected failure shows the remainders of LEAK6, WRONG3, U28, E11, U19, U35, U45, PG1, PG8, PG11, T402, T408 and T601, nor T704's stall, T802 or T1001.
+No expected failure shows T1001, T408's remainder, or the CPU time that remains of TIME7, TIME10, U47 and U48.
 
 ## Testers
 
@@ -31,49 +31,60 @@ Each was an independent model with its own checker. The first three tested the r
 | Connectors and clients | 711,000 results on PostgreSQL 15 and 18, no wrong row | T101 to T106 | |
 | The operator's tools | 354,000 results | T201, T202, T204 | T203 |
 | The fixes of clients and confirmations | | T301 to T304 | T305 |
-| The fixes of access: reading hidden rows | | T404 to T407, T409. With remainders: T401 to T403, T408 | |
+| The fixes of access: reading hidden rows | | T401, T403 to T407, T409. With remainders: T402, T408 | |
 | The fixes of the source's waits and copies | 200,000 results | T501 to T504 | |
 | The fixes of memory | 42,000 results, no wrong row | T602 to T604. With a remainder: T601 | |
-| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701, T703. With a remainder: T702 | T704, T705 |
+| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701 to T703 | T704, T705 |
 | The fixes of locks, leases and T5 | 4,200 commits on PostgreSQL 15 and 18; 6,573 commits under clean stops, none lost | T801 | T802, a variant of H20 |
-| The last fixes of access, for 5 minutes | 160 comparisons of `check` | With remainders: T901, T902 | **T903, a leak** |
+| The last fixes of access, for 5 minutes | 160 comparisons of `check` | T903. With remainders: T901, T902 | |
 | The fixes of T601 to T604, for 10 minutes | 54,000 results, no wrong row | T1002 | T1001 |
+| The proof of guards, and schema files | An upgrade and a rollback; about 40 attempts to expose later columns | The leaks T1101, T1102 and T1105. With remainders: T1103, T1104 | |
+| Restarts, the engines' journal and their files | 571,000 results, no wrong row | With remainders: T1201, T1202 | |
+| The write path and the source's socket | 217,000 results, no wrong row | T1301 | |
+| Standbys, moves and fetches, also beside the release | 730,000 results, and **one wrong answer** | T1401 | |
+| The dataflow, compressed rows and the finalization | 167,000 results, no wrong row | | T1501 |
 
-No tester has tried the fixes of T501 to T503, T801, T901, T902 and T1002.
+T1101, T1201, T1202, T1301, T1401 and parts of T1103 and T1104 were regressions of unreleased changes.
+No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1201, T1301 and N1410, or `76226b97`.
 
 Changed tests, and who checked them:
 
 - The new overload test had its 10 s raised to 70 s after a failure on starved CPUs. A tester judged its replacement weaker too, so it has the 10 s again.
 - The mock engine's change is as strict, by the tester of the clients. The test of unreadable values had become weaker, and is strict again.
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
+- **Two tests of the store's costs are looser,** by two testers: a poll may answer 150 reads instead of 50, within the earlier bytes, and neighboring keys share one request. [The reasons](store-reads.md).
+- Testers read the other tests that the work on speed and guards changed, and found them as strict.
 
-The 189 new Rust tests were repeated only twice, on a loaded machine. One failed by T902, and one because its binary was rebuilt during the run.
-CI failed on `1f017626`, in a run whose PostgreSQL tests took 343 s instead of 152 s. `keep_the_proof_of_an_interrupted_reload` could not connect to its database for 10 s, and
-`report_a_lost_commit_of_an_unpublished_table_as_rewound` got `outcome_unknown` for a commit just after a restart on a restored database. **Neither cause is confirmed, and the second may be a race in the source.**
-The real-time tests now run one per two cores, with unchanged limits. The whole CI has not run since.
-Two lease tests once timed out while 28 clusters started at once, so they now start four at a time.
+A failure of `report_a_lost_commit_of_an_unpublished_table_as_rewound` on a contended host was [a race in `up`](bugs/Q-ready-without-an-active-writer.md), which is fixed.
+On that host, `keep_the_proof_of_an_interrupted_reload` once could not connect to its database for 10 s. The real-time tests now run one per two cores, with unchanged limits.
 
 ## Figures
 
-Speed and recovery are not begun, so every target of those has the release's figure: see [where the time goes](full-size.md).
+At [full size](full-size-after-speed.md), each figure is of one run of `13b1adcf`, on hosts that took up to half of a machine.
 
-| Figure | Required | Released | Now | Verdict | Commit |
+| Figure | Required | Released | Now | Verdict |
+| --- | --- | --- | --- | --- |
+| Engine CPU time per view | 170 µs | 500 µs | 359 µs | **Missed** |
+| Opening 2M subscriptions | 12 s | 34 s | 31 s | **Missed** |
+| All engines restart | 10 s | 54 s | 27 s | **Missed** |
+| Ten times the churn: delivery; first result | 2 s; 10 s | 3.2 s; 19 s | 0.57 s; 6.5 s | Met |
+| Three times the commits | Report; the goal is 2 s | 3.2 s | 0.58 s; 7.9 s in an earlier run | Met once |
+| A rewind of 2 s | 2 s | 7.2 s | 0.93 s | Met. The failover was not run |
+
+ONE_MACHINE
+
+| Other figures | Required | Before | Now | Verdict | Method |
 | --- | --- | --- | --- | --- | --- |
-| Engine cores | 0.75x | 2.70, 2.60, 2.58 | 2.67, 2.56, 2.70 | **Missed** | `7cc6d5b7` |
-| `open_tabs_s` | 0.5x | 18.5, 18.4, 17.2 | 19.0, 17.9, 19.1 | **Missed** | `7cc6d5b7` |
-| Delivery p99, ms | 0.7x, at scale 1 | 8.3, 6.7, 6.9 | 7.6, 6.1, 6.6 | **Missed** | `7cc6d5b7` |
-| `service_cores` | | 6.23, 5.93, 5.88 | 6.16, 5.88, 6.20 | | `7cc6d5b7` |
-| Memory, GiB | | 13.1, 13.0, 13.0 | 13.0, 13.1, 13.0 | | `7cc6d5b7` |
+| TIME10: current again | 10 s | Not within 65 s | 15 to 16 s, scaled down; its own command collapsed on a shared machine | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
+| The highest commit rate of two engines | That of `0a24ba4` | Below it | Below it, in single runs on a shared machine | **Missed** | [Standbys](standby-partitions.md#the-highest-commit-rate) |
+| A PostgreSQL backlog across a veth pair: boards; normalized | Report; the goal is 60,000; 50,000 | 16,500 to 25,000; 14,100 to 15,500 | 51,000 to 53,000; 33,800 to 34,700 | Reported | [The walsender](walsender-queue.md) |
+| A pause of a busy engine, scaled down: its tabs; the others | 6 s; 2 s | Up to 7.4 s; 6.7 s | Up to 1.6 s; 1.2 s | Met there | [Standbys](standby-partitions.md#measurements) |
 
-These are three alternating pairs on an idle machine with 32 cores. No result was wrong. The differences are within the noise, as they were for `512da8ad` with seed 7101.
-
-```sh
-scripts/measure_targets.py BINARY peak --seed 7102 --scale-factor 0.4 --duration 20
-```
+The other promised time limits have not been measured again.
 
 ## What the fixes cost
 
-The pairs above show no cost at the peak, with the simulated primary. All other figures here are single runs on a loaded machine.
+Three alternating pairs showed no cost of the fixes of access, memory and the source at the peak, with the simulated primary (`7cc6d5b7`). Most other figures here are single runs on a loaded machine.
 
 | Fix | Cost |
 | --- | --- |
@@ -85,11 +96,17 @@ The pairs above show no cost at the peak, with the simulated primary. All other 
 | [Admission](memory-admission.md) | A resume can end with `unavailable`. Small engines keep less history during an import, and rebuild their pages more often |
 | [Leases](postgres-leases.md) | A pause of 10 s repeats a running snapshot or copy. With 2,000 partitions a commit waits up to 0.7 s, instead of 0.1 s, for its catalog check |
 | T601 to T604 | While memory is short, one tenant's large views run one at a time, and a lane's updates wait while it is rebuilt. Not measured |
-| T401, T402 | With a subscriber role, a migration file with a `SELECT *` view before an `ADD COLUMN` is refused |
+| [Guards](guard-proofs.md) | Some safe guards of two keys need `with`. `finalize-upgrade` refuses until such a query is corrected, so a leaking one is served until then |
+| [Reads of stored rows](store-reads.md) | The event loop has 10 to 25% more work per view, and merges about 20%. JSON rows take 1.7 times the disk. A rollback loads all rows again |
+| [The engines' journal](restart-of-all-engines.md) | About 1.7% of an engine's CPU time, and up to 256 MiB of disk. If both replicas of a partition stay unready, its tabs wait 5 s instead of 0.8 s |
+| [Standbys in idle time](opening-tabs.md) | They open later: 99% after 100 s at full size, against 60 s. Tabs get 14% more bytes while many open |
+| [First results](first-results.md) | The giant team's slowest delivery rose from about 470 to 560 ms, for an unknown cause |
+| [The walsender's queue](walsender-queue.md) | Reads come 13 to 52 ms later while it is behind |
 
 ## Unfinished
 
-- **Access.** The remainders above, first [T903](bugs/T903-negated-and-computed-tests.md): the guard checker needs one rule instead of further forms. T901 and T902 are regressions.
+- **Speed.** [What stands in the way](full-size-after-speed.md#what-stands-in-the-way). Many changes were measured only together, or only on a shared machine, as their entries say. The normalized schema's views open no faster.
+- **Access.** The remainders of LEAK6, LEAK11, U28, U29, E11 and T402. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md).
 - **Memory.** U36's command has not run in a cgroup. [Two runs of 30 minutes](growth.md) did not level off: resumed tabs do not return to their gateway, so views grow by about 4% per reconnect, and the log servers' resident memory showed no plateau.
 - **Source.** H23, H24 and N151. The earlier PostgreSQL scripts and `deployment_cases.py` have not all run on versions 15 and 18. No recorded history has partitions, lossy failovers and deploys together.
 - **Leads without a test.** `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
