@@ -43,9 +43,10 @@ Each was an independent model with its own checker. The first three tested the r
 | The write path and the source's socket | 217,000 results, no wrong row | T1301 | |
 | Standbys, moves and fetches, also beside the release | 730,000 results, and **one wrong answer** | T1401 | |
 | The dataflow, compressed rows and the finalization | 167,000 results, no wrong row | | T1501 |
+| The fixes of T1401 and T1201, for 8 minutes | 87,000 results, no wrong row | | |
 
 T1101, T1201, T1202, T1301, T1401 and parts of T1103 and T1104 were regressions of unreleased changes.
-No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1201, T1301 and N1410, or `76226b97`.
+No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301 and N1410, or `76226b97`.
 
 Changed tests, and who checked them:
 
@@ -109,6 +110,7 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 - **Access.** The remainders of LEAK6, LEAK11, U28, U29, E11 and T402. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md).
 - **Memory.** U36's command has not run in a cgroup. [Two runs of 30 minutes](growth.md) did not level off: resumed tabs do not return to their gateway, so views grow by about 4% per reconnect, and the log servers' resident memory showed no plateau.
 - **Source.** H23, H24 and N151. The earlier PostgreSQL scripts and `deployment_cases.py` have not all run on versions 15 and 18. No recorded history has partitions, lossy failovers and deploys together.
-- **Leads without a test.** `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
+- **Leads without a test.** If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s instead of 2 to 3 s; none of the release's 17 did. Two engines that are terminated together drained for 20 to 30 s.
+  `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
   The Python client has no timeout for its token function. No revision covers a renamed collation, or a reverted rename of an unread column without row level security.
   `tcp_user_timeout` may end a healthy copy that waits 10 s for a slow log. With a multi-host URL, a full new primary may send the source back to the former one.
