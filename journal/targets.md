@@ -72,7 +72,18 @@ At [full size](full-size-after-speed.md), each figure is of one run of `13b1adcf
 | Three times the commits | Report; the goal is 2 s | 3.2 s | 0.58 s; 7.9 s in an earlier run | Met once |
 | A rewind of 2 s | 2 s | 7.2 s | 0.93 s | Met. The failover was not run |
 
-ONE_MACHINE
+On one idle machine, these are the medians of three alternating pairs of the release and `0cc02c00`. [Benchmarks](../docs/benchmarks.md#opening-restarts-and-commit-rates) has the commands and each run.
+
+| Figure | Required | Released | Now | Verdict |
+| --- | --- | --- | --- | --- |
+| `open_tabs_s` of `peak` at scale 0.4 | 0.5x | 12.0 s | 8.6 s | **Missed:** 0.72x |
+| Its engine cores | 0.75x | 4.42 | 3.71 | **Missed:** 0.84x, and with a lowest standby share of 0.47 instead of 0.54 |
+| Its delivery p99 | 0.7x, at scale 1 | 7.5 ms | 5.6 ms | **Missed:** 0.75x, within the spread. Not run at scale 1 |
+| `restart-all-engines` | 10 s | 16.5 s | 9.4 s | Met |
+| Two engines at 72,000 commits/s: slowest delivery | | 3.9 s | 0.14 s | Not compared with `0a24ba4` there |
+
+The release's 21 to 24 s of `open_tabs_s` included [a fault of the generator](opening-tabs.md), whose fix is no gain of the service. With the faster opening, standbys are built within the measured window,
+so the cores of both builds exceed the earlier 2.6. No pair has measured the steady state alone.
 
 | Other figures | Required | Before | Now | Verdict | Method |
 | --- | --- | --- | --- | --- | --- |
@@ -98,7 +109,7 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 | [Leases](postgres-leases.md) | A pause of 10 s repeats a running snapshot or copy. With 2,000 partitions a commit waits up to 0.7 s, instead of 0.1 s, for its catalog check |
 | T601 to T604 | While memory is short, one tenant's large views run one at a time, and a lane's updates wait while it is rebuilt. Not measured |
 | [Guards](guard-proofs.md) | Some safe guards of two keys need `with`. `finalize-upgrade` refuses until such a query is corrected, so a leaking one is served until then |
-| [Reads of stored rows](store-reads.md) | The event loop has 10 to 25% more work per view, and merges about 20%. JSON rows take 1.7 times the disk. A rollback loads all rows again |
+| [Reads of stored rows](store-reads.md) | The event loop has 10 to 25% more work per view, and merges about 20%. JSON rows take 1.7 times the disk, and the peak's engines at scale 0.4, with their journals, 1.45 times. A rollback loads all rows again |
 | [The engines' journal](restart-of-all-engines.md) | About 1.7% of an engine's CPU time, and up to 256 MiB of disk. If both replicas of a partition stay unready, its tabs wait 5 s instead of 0.8 s |
 | [Standbys in idle time](opening-tabs.md) | They open later: 99% after 100 s at full size, against 60 s. Tabs get 14% more bytes while many open |
 | [First results](first-results.md) | The giant team's slowest delivery rose from about 470 to 560 ms, for an unknown cause |
