@@ -44,7 +44,7 @@ of a shared machine. The builds also differ by unrelated commits, so this exclud
 
 ## Expected failures
 
-Fourteen asserted limits and queues. They now run in `crates/simulation/tests/expected_failures`, and assert a delay, a reset or the heap. Most first pass a control without
+Fourteen asserted limits and queues. They now run in `crates/simulation/tests/scaled_down`, and assert a delay, a reset or the heap. Most first pass a control without
 the trigger. N961 bounds bytes and N1001 the delay of a cheap view, so one design can satisfy both. No fix has passed them yet, so the bounds are estimates. Times are simulated.
 
 | Bug | Control | With the trigger | Bound |

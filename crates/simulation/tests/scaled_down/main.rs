@@ -1,4 +1,5 @@
-//! Open bugs that delay deliveries, scaled down: slow disks replace millions of rows. Times are simulated.
+//! Delays and work at large sizes, scaled down: slow disks replace millions of rows. Times are simulated.
+//! A test with `should_panic` is the expected failure of an open bug.
 
 mod client;
 mod deploy_replies;
