@@ -10,7 +10,9 @@ refused, so a `GRANT` applied early, and every query of a deploy, which then app
 **Fix.** A query publishes only [proven intervals](../proven-intervals.md).
 
 **Test.** `definition_history.rs`. Its random histories fail on `540a432` within their first rounds. The remainder is the expected failure `apply_a_role_attribute_that_is_reverted_between_two_checks`.
-It dates its commits in the future by a replication origin, so it does not depend on the speed of the host. Such commits show the bug after a pause of any length.
+
+The first fix measured a gap between checks by the timestamps of its commits, so a replication origin that dated them in the future extended the remainder to a pause of any length.
+`CheckGaps` now uses only the times of the checks: `assume_a_reverted_role_attribute_in_a_gap_whose_commits_are_dated_in_the_future`.
 
 **Cost.** The queries of a changed object wait until the source has caught up, and then resume. With row level security that includes any `ALTER`, `GRANT` or
 `TRUNCATE` of their tables. [The reference](../../docs/reference/postgres.md#definitions) has the changes that still leave no trace.

@@ -391,30 +391,43 @@ fn assume_a_reverted_role_attribute_after_seconds_without_a_check() {
     history.check_results();
 }
 
-/// The bug needs commits that are under 2 s old at the next check. A replication origin gives them a later time, so
-/// the duration of a pause is irrelevant. A round is inconclusive only if an earlier commit is unread at its pause.
 #[test]
-#[should_panic(expected = "LEAK6: a role attribute that is reverted between two checks is not applied")]
-fn apply_a_role_attribute_that_is_reverted_between_two_checks() {
+fn assume_a_reverted_role_attribute_in_a_gap_whose_commits_are_dated_in_the_future() {
     let mut history = History::start("livejoin", Release::Current);
     let origin_sql =
         "SELECT pg_replication_origin_create('clock'); SELECT pg_replication_origin_session_setup('clock');
         SELECT pg_replication_origin_xact_setup('0/1', now() + interval '1 day')";
     history.client.batch_execute(origin_sql).unwrap();
-    for _ in 0..30 {
+    for recovery in [Recovery::Resume, Recovery::Restart] {
         history.wait_for_results();
-        let mut restricted_rows = Rows::new();
-        history.run_backlog(Recovery::Resume, |history| {
+        history.run_backlog(recovery, |history| {
             history.toggle_migration(ROLE_ATTRIBUTE);
-            restricted_rows = history.get_newest_results()[1].clone().unwrap();
-            history.update_rows();
+            history.client.batch_execute("SELECT pg_sleep(2.1)").unwrap();
             history.toggle_migration(ROLE_ATTRIBUTE);
         });
+    }
+    history.check_results();
+}
+
+/// A round is inconclusive if its checks are over 2 s apart, so the source is paused for one round trip only.
+#[test]
+#[should_panic(expected = "LEAK6: a role attribute that is reverted between two checks is not applied")]
+fn apply_a_role_attribute_that_is_reverted_between_two_checks() {
+    let mut history = History::start("livejoin", Release::Current);
+    let [statement, reversal] = ROLE_ATTRIBUTE;
+    let transactions_sql = format!(
+        "SET synchronous_commit = off; BEGIN; {statement}; INSERT INTO docs VALUES (10, 'hidden'); COMMIT;
+        {PADDING_SQL}; COMMIT; {PADDING_SQL}; RESET synchronous_commit; DELETE FROM docs WHERE id = 10; {reversal}"
+    );
+    for _ in 0..60 {
         history.wait_for_results();
-        // Only commits without the attribute have this title.
+        let source = history.pause_source();
+        history.client.batch_execute(&transactions_sql).unwrap();
+        send_signal(&source, Signal::CONT);
+        history.wait_for_results();
         history.recorders[1].check_rows(|rows| {
             assert!(
-                rows.first() != restricted_rows.first() || *rows == restricted_rows,
+                rows.iter().all(|row| row[1] != "hidden"),
                 "LEAK6: a role attribute that is reverted between two checks is not applied"
             );
         });

@@ -24,8 +24,8 @@ use crate::mapping::Mapping;
 use crate::settings::UpstreamSettings;
 use crate::setup::LOCK_NOT_AVAILABLE;
 use crate::shadowing::ShadowingCheck;
-use crate::source::{CompiledSources, Sources};
-use crate::tables::{CatalogCheck, CatalogEvidence, OBSERVATION_INTERVAL_MAX};
+use crate::source::{CHECK_INTERVAL_MAX, CompiledSources, Sources};
+use crate::tables::{CatalogCheck, CatalogEvidence};
 
 /// The guard does not watch a table that is missing, or a privilege. So while a query or a table has an error, the
 /// catalog is read periodically: at most once per this interval, and for at most one part in this many of the time.
@@ -38,7 +38,7 @@ const MIGRATION_RETRY_INTERVAL_MIN: Duration = Duration::from_millis(250);
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
 pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
-const OBSERVATION_GAP_SQL: &str = "SELECT json_build_object('lsn', pg_current_wal_insert_lsn() - '0/0',
+const GAP_END_SQL: &str = "SELECT json_build_object('lsn', pg_current_wal_insert_lsn() - '0/0',
     'unix_time_us', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint)";
 
 pub(super) struct CatalogWatcher {
@@ -105,9 +105,10 @@ impl CatalogWatcher {
             return Err(SourceError::TargetChanged("a setting of the role or the database has changed".to_owned()));
         }
         let mut check = outcome.check;
-        if previous_check_at.is_none_or(|time| time.elapsed() > OBSERVATION_INTERVAL_MAX) {
-            let gap = connection.query_json(OBSERVATION_GAP_SQL).await?;
-            handle.call(move |ingest| ingest.observe_gap(gap)).await?;
+        let is_late = previous_check_at.is_some_and(|time| time.elapsed() > CHECK_INTERVAL_MAX);
+        if is_late || previous_check_at.is_none() {
+            let end = connection.query_json(GAP_END_SQL).await?;
+            handle.call(move |ingest| ingest.observe_gap(end, is_late)).await?;
         }
         self.report_reverts(connection, handle).await?;
         if outcome.has_changed && !self.is_blocked || self.is_read_due() {

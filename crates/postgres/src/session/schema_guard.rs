@@ -214,6 +214,7 @@ impl SchemaGuard {
             self.mark_altered(objects, &mut check);
         }
         check.snapshot = get_text(&result, 0, 3)?.parse()?;
+        check.unix_time_us = get_text(&result, 0, 8)?.parse().ok();
         Ok(GuardOutcome {
             check,
             has_changed: get_text(&result, 0, 0)? != self.fingerprint,

@@ -195,6 +195,9 @@ pub(super) struct Cursor {
     /// Whether the next record is a deploy at the next position, which cannot carry a cursor of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub precedes_deploy: bool,
+    /// The result of `CheckGaps::get_continuous_check_time_us`. Release 12 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check_time_us: Option<i64>,
 }
 
 impl Cursor {

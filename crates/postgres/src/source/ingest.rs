@@ -16,6 +16,7 @@ use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SourceConfig;
+use super::check_gaps::CheckGaps;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow, WalPosition};
 use super::cleanup::Cleanup;
 use super::deployment::Deployment;
@@ -72,6 +73,7 @@ pub(super) struct Active {
     /// The newest commit in the log, durable or not.
     pub anchor: Option<Commit>,
     pub past_anchors: PastAnchors,
+    pub check_gaps: CheckGaps,
     pub(super) mutation_ids: MutationIds,
     /// Whether the log has forked for the current reload.
     pub has_forked: bool,
@@ -185,11 +187,13 @@ impl Active {
         if let Some(application) = replica.get_application() {
             origin.next_table_id = origin.next_table_id.max(application.get_schema().next_table_id);
         }
+        let cursor = Cursor::read_row(store).filter(|cursor| cursor.get_anchor(head).is_some());
         Self {
             log_refusal,
             origin,
             is_origin_changed: false,
-            anchor: Cursor::read_row(store).and_then(|cursor| cursor.get_anchor(head)),
+            anchor: cursor.and_then(|cursor| cursor.anchor),
+            check_gaps: CheckGaps::new(cursor.and_then(|cursor| cursor.check_time_us)),
             past_anchors: PastAnchors::read_rows(store),
             mutation_ids: MutationIds::new(store, now),
             has_forked: false,
@@ -485,6 +489,7 @@ impl Ingest<'_> {
     /// While `has_suspended_batch` holds, the caller then calls `continue_batch`, and changes no live table otherwise.
     pub fn apply_events(&mut self, events: Vec<Result<Event>>, check: CatalogCheck) -> Result<()> {
         let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
+        self.active.check_gaps.record_check(check.unix_time_us);
         let stream = self.active.get_stream_mut();
         stream.is_slice_due = true;
         stream.tables.apply_check(self.replica, check);
@@ -679,7 +684,10 @@ impl Ingest<'_> {
             0
         };
         let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
+        let can_change_results = kind.has_rows || self.replica.has_clock_readers();
+        let gap_lsn = self.active.check_gaps.take_gap_lsn(commit.end_lsn, can_change_results);
         let tables = &mut self.active.get_stream_mut().tables;
+        gap_lsn.into_iter().for_each(|lsn| tables.observe_gap(lsn));
         tables.prepare_commit(self.replica, &commit, head_lsn, slice_row_count);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
             self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
@@ -775,6 +783,7 @@ impl Ingest<'_> {
             self.active.origin_rows.write_origin(&self.active.origin, self.writer);
         }
         let (version, anchor) = (self.writer.get_version(), self.active.anchor);
-        Cursor { version, anchor, precedes_deploy }.write_row(self.writer);
+        let check_time_us = self.active.check_gaps.get_continuous_check_time_us();
+        Cursor { version, anchor, precedes_deploy, check_time_us }.write_row(self.writer);
     }
 }

@@ -8,6 +8,7 @@ use livejoin_data::TableId;
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
 
+use super::check_gaps::GapEnd;
 use super::checkpoint::{StoredTable, TableState};
 use super::deployment::{DeployError, DeployId, Sources};
 use super::ingest::Ingest;
@@ -15,7 +16,7 @@ use crate::dependencies::{DependencyId, DependencyStates};
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::setup::LOCKED_TABLE_MESSAGE;
-use crate::tables::{CatalogEvidence, CopiedRow, CopySnapshot, Mappings, ObservationGap};
+use crate::tables::{CatalogEvidence, CopiedRow, CopySnapshot, Mappings};
 
 /// The session pauses a copy while the log lacks this many of its rows.
 const PENDING_ROW_COUNT_MAX: usize = 50_000;
@@ -112,9 +113,10 @@ impl Ingest<'_> {
         self.active.get_stream_mut().tables.observe_changed_dependencies(ids);
     }
 
-    /// Must precede the messages that were received during `gap`.
-    pub fn observe_gap(&mut self, gap: ObservationGap) {
-        self.active.get_stream_mut().tables.observe_gap(gap);
+    /// Must precede the messages that were received before `end`. With `is_late`, the session has measured the gap itself.
+    pub fn observe_gap(&mut self, end: GapEnd, is_late: bool) {
+        let is_comparable = !is_late && !self.is_new_run();
+        self.active.check_gaps.record_gap(end, is_comparable);
     }
 
     /// Discards the rows of the table that has `relation_id` in PostgreSQL.

@@ -3,6 +3,7 @@
 //! [`WriterNode`] decides when the source is active. The session with PostgreSQL drives an active source through
 //! [`Ingest`].
 
+mod check_gaps;
 mod checkpoint;
 mod cleanup;
 mod deployment;
@@ -33,6 +34,7 @@ use livejoin_writer::{
 };
 use serde_json::json;
 
+pub(crate) use self::check_gaps::CHECK_INTERVAL_MAX;
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot, WalPosition};
 use self::cleanup::Cleanup;
 use self::deployment::Deployment;

@@ -74,7 +74,7 @@ impl Ingest<'_> {
         }
     }
 
-    fn is_new_run(&self) -> bool {
+    pub(super) fn is_new_run(&self) -> bool {
         self.active.origin.history.server_start_us != self.active.server_start_us
     }
 

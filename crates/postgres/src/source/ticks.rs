@@ -18,7 +18,7 @@ const POSTGRES_EPOCH_UNIX_US: i64 = 946_684_800_000_000;
 pub(super) struct TickTimer(Option<Instant>);
 
 impl Commit {
-    pub(crate) fn get_unix_time_us(&self) -> i64 {
+    fn get_unix_time_us(&self) -> i64 {
         self.time_us.saturating_add(POSTGRES_EPOCH_UNIX_US)
     }
 }

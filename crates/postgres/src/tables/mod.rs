@@ -31,10 +31,7 @@ pub(crate) use self::converter::{PackedChange, RowConverters};
 pub(crate) use self::copy::CopiedRow;
 use self::copy::{TableCopy, prefetch_changes};
 use self::query_waits::QueryWaits;
-pub(crate) use self::query_waits::{
-    CatalogEvidence, DefinitionHistory, OBSERVATION_INTERVAL_MAX, ObservationGap, UNPROVEN_REASON, WaitReasons,
-    add_query_waits,
-};
+pub(crate) use self::query_waits::{CatalogEvidence, DefinitionHistory, UNPROVEN_REASON, WaitReasons, add_query_waits};
 pub(crate) use self::switch::TableIds;
 use crate::decoder::{Change, Commit, TransactionId};
 use crate::dependencies::{DependencyId, DependencyStates};
@@ -57,6 +54,8 @@ pub(crate) struct Mappings {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CatalogCheck {
     pub snapshot: XidSnapshot,
+    /// Precedes `snapshot`, by PostgreSQL's clock.
+    pub unix_time_us: Option<i64>,
     /// PostgreSQL's ids of the tables that a transaction has altered which may have committed without being visible.
     pub altered_table_ids: BTreeSet<u32>,
     /// The same for the dependencies of the queries.
@@ -255,8 +254,8 @@ impl Tables {
         self.is_deploy_due |= self.query_waits.observe_changed_dependencies(ids);
     }
 
-    pub fn observe_gap(&mut self, gap: ObservationGap) {
-        self.query_waits.observe_gap(gap);
+    pub fn observe_gap(&mut self, lsn: u64) {
+        self.is_deploy_due |= self.query_waits.observe_gap(&self.mappings, lsn);
     }
 
     pub fn take_history_update(&mut self) -> Option<DefinitionHistory> {
@@ -430,7 +429,7 @@ impl Tables {
         head_lsn: u64,
         slice_row_count: usize,
     ) {
-        self.is_deploy_due |= self.query_waits.prepare_commit(&self.mappings, commit, head_lsn);
+        self.is_deploy_due |= self.query_waits.end_waits(head_lsn);
         let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
         let (xid, mut has_changed) = (commit.transaction_id, false);
         if self.check.unreported_rollback_xids.contains(&xid) {

@@ -5,21 +5,16 @@
 //! queries wait until the log has reached the later observation.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use livejoin_data::{Dependency, Schema};
 use livejoin_sql::{Application, Query};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogCheck, Mappings};
-use crate::decoder::Commit;
 use crate::dependencies::{DependencyId, DependencyStates, OVERLOADS_DEPENDENCY_ID, compute_dependency_id};
 
 /// The first cluster version whose gateways read `Schema::waiting_queries`.
 const QUERY_WAIT_CLUSTER_VERSION: u8 = 13;
-
-/// A change that leaves no trace is assumed only where observations are further apart.
-pub(crate) const OBSERVATION_INTERVAL_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) const UNPROVEN_REASON: &str = "a view, function, policy or privilege may have changed";
 
@@ -57,14 +52,6 @@ pub(crate) struct DefinitionHistory {
     valid_from_lsns: BTreeMap<String, u64>,
 }
 
-/// The end of a time without observations.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub(crate) struct ObservationGap {
-    pub lsn: u64,
-    /// By PostgreSQL's clock.
-    pub unix_time_us: i64,
-}
-
 pub(super) struct QueryWaits {
     history: DefinitionHistory,
     is_history_updated: bool,
@@ -74,8 +61,6 @@ pub(super) struct QueryWaits {
     target_fingerprints: BTreeSet<u64>,
     /// The pending deploy waits until the log has reached this LSN. The deployed queries stay live meanwhile.
     target_valid_from_lsn: Option<u64>,
-    /// The newest one, until the stream has passed it.
-    gap: Option<ObservationGap>,
 }
 
 fn list_fingerprints(application: &Application) -> BTreeSet<u64> {
@@ -100,7 +85,6 @@ impl QueryWaits {
             fingerprints: list_fingerprints(deployed),
             target_fingerprints: BTreeSet::new(),
             target_valid_from_lsn: None,
-            gap: None,
         }
     }
 
@@ -186,8 +170,14 @@ impl QueryWaits {
         has_new_id
     }
 
-    pub fn observe_gap(&mut self, gap: ObservationGap) {
-        self.gap = Some(gap);
+    /// Takes a time without checks that ends at `lsn`. Returns whether a deployed query has to wait.
+    pub fn observe_gap(&mut self, mappings: &Mappings, lsn: u64) -> bool {
+        // A role attribute may have no visible row version, and an equal count of hidden rows may be of other rows.
+        let hidden_rows = self.history.hidden_rows.clone();
+        self.delay_queries(mappings, lsn, |query| {
+            query.list_dependencies().any(|dependency| matches!(dependency, Dependency::Role(_)))
+                || has_dependency(query, |id| hidden_rows.contains_key(&id))
+        })
     }
 
     /// Takes the application that the current mapping has been deployed as, whose fingerprints have the ids of the live copies.
@@ -195,22 +185,11 @@ impl QueryWaits {
         self.fingerprints = list_fingerprints(application);
     }
 
-    /// Must precede `commit`, while the log is at `head_lsn`. Returns whether a wait has started or ended.
-    pub fn prepare_commit(&mut self, mappings: &Mappings, commit: &Commit, head_lsn: u64) -> bool {
-        let mut has_changed = false;
-        self.gap.take_if(|gap| gap.lsn < commit.end_lsn);
-        let interval_us = OBSERVATION_INTERVAL_MAX.as_micros() as i64;
-        if let Some(gap) = self.gap.take_if(|gap| commit.get_unix_time_us() < gap.unix_time_us - interval_us) {
-            // A role attribute may have no visible row version, and an equal count of hidden rows may be of other rows.
-            let hidden_rows = self.history.hidden_rows.clone();
-            has_changed = self.delay_queries(mappings, gap.lsn, |query| {
-                query.list_dependencies().any(|dependency| matches!(dependency, Dependency::Role(_)))
-                    || has_dependency(query, |id| hidden_rows.contains_key(&id))
-            });
-        }
+    /// Must precede each commit, while the log is at `head_lsn`. Returns whether a wait has ended.
+    pub fn end_waits(&mut self, head_lsn: u64) -> bool {
         let has_ended = self.history.valid_from_lsns.extract_if(.., |_, lsn| *lsn <= head_lsn).count() > 0;
         self.is_history_updated |= has_ended;
-        self.target_valid_from_lsn.take_if(|lsn| *lsn <= head_lsn).is_some() || has_ended || has_changed
+        self.target_valid_from_lsn.take_if(|lsn| *lsn <= head_lsn).is_some() || has_ended
     }
 
     /// `application` is that of the current mapping.
