@@ -549,9 +549,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TOOL19 | **open** | [`livejoin status` has no notice of a deploy that waits for a transaction](TOOL19-no-notice-of-a-waiting-deploy.md) |
 | TOOL20 | **open** | [misleading reports and failing commands with the role of the README](TOOL20-unprivileged-role.md) |
 | TOOL21 | fixed | [a new filter set `isLoadingMore`](TOOL21-is-loading-more.md) |
-| TOOL22 | **open** | [the demo's failed title overwrites a newer one](TOOL22-failed-title-overwrites-a-newer-one.md) |
-| TOOL23 | **open** | [the demo repeats, loses and reorders writes](TOOL23-demo-repeats-and-reorders-writes.md) |
-| TOOL24 | **open** | [the demo's list is cut off, and does not mark old rows](TOOL24-demo-list-is-cut-off.md) |
+| TOOL22 | fixed | [the demo's failed title overwrites a newer one](TOOL22-failed-title-overwrites-a-newer-one.md) |
+| TOOL23 | fixed | [the demo repeats, loses and reorders writes](TOOL23-demo-repeats-and-reorders-writes.md) |
+| TOOL24 | fixed | [the demo's list is cut off, and does not mark old rows](TOOL24-demo-list-is-cut-off.md) |
 | TOOL25 | fixed | [the cost of a query counted each file once per index](TOOL25-disk-cost-counts-files-repeatedly.md) |
 | T1 | fixed | [a resent pipeline applied a transaction after a later one](T1-resent-rejection-commits-late.md) |
 | T2 | **open** | [several large, busy views stall their connection](T2-unaligned-gaps-stall-a-connection.md) |

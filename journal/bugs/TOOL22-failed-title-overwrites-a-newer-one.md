@@ -6,6 +6,8 @@
 
 **Cause.** `useField` shows a failed value until it is saved, and the field saves it whenever it loses the focus. Nothing discards it.
 
-**State.** Open. No fix has been attempted.
+**Fix.** Only Enter or a further edit sends a failed value again, and Escape discards it. The failure of an edit that a later one has replaced is only logged.
 
-**Test.** The expected failure "TOOL22: ..." in `browser.test.ts`.
+**Tests.** "TOOL22: ..." and "only Enter sends a failed title again" in `browser.test.ts`, with Preact and React.
+
+**Cost.** None.

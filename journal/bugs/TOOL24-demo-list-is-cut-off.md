@@ -6,6 +6,8 @@
 
 **Cause.** `issue_list` has `LIMIT 50`, and `list.tsx` ignores the status `stale`.
 
-**State.** Open. No fix has been attempted.
+**Fix.** The list uses `useLiveList`, with a button for more. It, the open issue, its comments and `examples/nextjs` dim `stale` rows, as the board does.
 
-**Test.** The expected failure "TOOL24: ..." in `browser.test.ts` covers the limit. The unmarked rows have no test.
+**Tests.** "TOOL24: ..." and "the rows of the previous filter are marked until the new ones arrive" in `browser.test.ts`.
+
+**Cost.** None.

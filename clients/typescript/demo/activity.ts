@@ -14,9 +14,20 @@ export interface ActivityEvent {
   text: string;
 }
 
+/** The text of a new issue or comment. */
+export interface Creation {
+  /** The same in every attempt, so that the backend creates one row even if a reply was lost. */
+  key: string;
+  text: string;
+  isRetry: boolean;
+}
+
+const NO_CREATIONS: readonly Creation[] = [];
+
 let events: readonly ActivityEvent[] = [];
 let pendingWriteCount = 0;
 const failedValuesById = new Map<Int64, IssueValues>();
+const failedCreationsByForm = new Map<string, readonly Creation[]>();
 const listeners = new Set<() => void>();
 
 export function logEvent(severity: ActivityEvent["severity"], text: string): void {
@@ -59,5 +70,23 @@ export function setFailedValues(issueId: Int64, values: IssueValues, hasFailed: 
   if (hasFailed) entries.push(...Object.entries(values));
   if (entries.length > 0) failedValuesById.set(issueId, Object.fromEntries(entries));
   else failedValuesById.delete(issueId);
+  listeners.forEach((listener) => listener());
+}
+
+export function discardFailedValues(issueId: Int64): void {
+  failedValuesById.delete(issueId);
+  listeners.forEach((listener) => listener());
+}
+
+/** Returns the texts of a form that could not be saved, oldest first. They outlast the form. */
+export function useFailedCreations(formId: string): readonly Creation[] {
+  return useSyncExternalStore(addListener, () => failedCreationsByForm.get(formId) ?? NO_CREATIONS);
+}
+
+export function setFailedCreation(formId: string, creation: Creation, hasFailed: boolean): void {
+  const creations = (failedCreationsByForm.get(formId) ?? []).filter(({ key }) => key !== creation.key);
+  if (hasFailed) creations.push({ ...creation, isRetry: true });
+  if (creations.length > 0) failedCreationsByForm.set(formId, creations);
+  else failedCreationsByForm.delete(formId);
   listeners.forEach((listener) => listener());
 }

@@ -1,7 +1,7 @@
 import { useLiveClient, useLiveQuery } from "livejoin/react";
 import { type DragEvent, memo, useEffect, useRef } from "react";
 
-import { useFailedValues } from "./activity.js";
+import { useFailedCreations, useFailedValues } from "./activity.js";
 import { type BoardRow, queries } from "./queries.js";
 import { Avatar, LineForm, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
 import { createIssue, isTemporaryId, updateIssue } from "./writes.js";
@@ -43,7 +43,12 @@ export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler
           .map((issue) => (
             <Card key={issue.id} issue={issue} onOpen={onOpen} />
           ))}
-        <LineForm placeholder="+ New issue" maxLength={200} onSubmit={(title) => createIssue(client, title, status)} />
+        <LineForm
+          formId={`issues ${status}`}
+          placeholder="+ New issue"
+          maxLength={200}
+          onSubmit={(creation) => createIssue(client, creation, status)}
+        />
       </div>
     </section>
   ));
@@ -67,6 +72,7 @@ const IssueCount = memo(function IssueCount({ projectId, status }: { projectId: 
 const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHandler) {
   const element = useRef<HTMLButtonElement>(null);
   const failedValues = useFailedValues(issue.id);
+  const failedComments = useFailedCreations(`comments ${issue.id}`);
   useEffect(() => {
     element.current?.animate({ boxShadow: ["0 0 0 2px #5b5bd680", "0 0 0 2px transparent"] }, 1_200);
   }, [issue]);
@@ -82,6 +88,11 @@ const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHan
     >
       <span className="title">{issue.title}</span>
       {failedValues && <span className="failure">An edit is not saved.</span>}
+      {failedComments.map(({ key, text }) => (
+        <span key={key} className="failure">
+          A comment is not saved: “{text}”
+        </span>
+      ))}
       <span className="details">
         <span className="issue-key">WB-{isTemporaryId(issue.id) ? "…" : issue.id}</span>
         <span className="priority" data-priority={issue.priority}>

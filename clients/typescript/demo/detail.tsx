@@ -2,9 +2,9 @@ import type { Int64 } from "livejoin";
 import { useLiveClient, useLiveList, useLiveQuery } from "livejoin/react";
 import { type KeyboardEvent, useLayoutEffect, useRef, useState } from "react";
 
-import { useFailedValues } from "./activity.js";
+import { discardFailedValues, useFailedValues } from "./activity.js";
 import { type BoardRow, type IssueRow, type TeamMembersRow, queries } from "./queries.js";
-import { Avatar, FailureNotice, LineForm, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+import { Avatar, LineForm, LoadMoreButton, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
 import { type IssueValues, createComment, updateIssue } from "./writes.js";
 
 const COMMENT_PAGE_SIZE = 20;
@@ -19,11 +19,15 @@ export function IssueDetail({ card, members, onClose }: { card: BoardRow; onClos
   const panel = useRef<HTMLElement>(null);
   // Preact runs `useEffect` after the next frame, when the user may already be typing elsewhere.
   useLayoutEffect(() => {
-    // In an input method, Escape only cancels the composition.
-    const handleKey = ({ key, isComposing }: globalThis.KeyboardEvent) => key === "Escape" && !isComposing && onClose();
+    function handleKey({ key, isComposing }: globalThis.KeyboardEvent) {
+      // In an input method, Escape only cancels the composition.
+      if (key !== "Escape" || isComposing) return;
+      discardFailedValues(issueId);
+      onClose();
+    }
     document.addEventListener("keydown", handleKey);
     return () => document.removeEventListener("keydown", handleKey);
-  }, [onClose]);
+  }, [issueId, onClose]);
   useLayoutEffect(() => {
     panel.current?.focus();
     // A card that has moved to another column is another element.
@@ -40,7 +44,11 @@ export function IssueDetail({ card, members, onClose }: { card: BoardRow; onClos
           ×
         </button>
       </header>
-      {issue && <IssueFields issue={issue} members={members} />}
+      {issue && (
+        <div data-result={result.status}>
+          <IssueFields issue={issue} members={members} />
+        </div>
+      )}
       {isLoading && <h2>{card.title}</h2>}
       {isLoading && <LoadingNotice />}
       {issue || isLoading ? (
@@ -59,22 +67,20 @@ function Comments({ issueId }: { issueId: Int64 }) {
     <>
       <h3>Comments</h3>
       <LineForm
+        formId={`comments ${issueId}`}
         placeholder="Write a comment"
         maxLength={5_000}
-        onSubmit={(body) => createComment(client, issueId, body)}
+        onSubmit={(creation) => createComment(client, issueId, creation)}
       />
+      {comments.error && <p className="placeholder">{comments.error.message}</p>}
       {comments.rows?.map((comment) => (
-        <article key={comment.id} className="comment">
+        <article key={comment.id} className="comment" data-result={comments.status}>
           <Avatar name={comment.author_name} />
           <b>{comment.author_name}</b>
           <p>{comment.body}</p>
         </article>
       ))}
-      {comments.hasMore && (
-        <button className="load-more" disabled={comments.isLoadingMore} onClick={comments.loadMore}>
-          Show older comments
-        </button>
-      )}
+      <LoadMoreButton list={comments} label="Show older comments" />
     </>
   );
 }
@@ -121,13 +127,22 @@ function TextField(props: FieldProps & { maxLength: number }) {
   const { value, hasFailed, saveValue } = useField(props);
   const [draft, setDraft] = useState<string>();
   const text = draft ?? String(value ?? "");
+  /** The key that ends the current focus. */
+  const closingKey = useRef<string>(undefined);
   function saveDraft() {
-    if (draft !== undefined || hasFailed) saveValue(text.trim() || (props.column === "title" ? "" : null));
+    // A failed value may be older than the live one, so only Enter or a further edit sends it again.
+    const isRetry = hasFailed && closingKey.current === "Enter";
+    const isDiscarded = closingKey.current === "Escape";
+    if (isRetry || (draft !== undefined && !isDiscarded))
+      saveValue(text.trim() || (props.column === "title" ? "" : null));
+    closingKey.current = undefined;
     setDraft(undefined);
   }
   function handleKeyDown(event: KeyboardEvent<HTMLTextAreaElement>) {
-    if (event.key !== "Enter" || event.shiftKey || event.nativeEvent.isComposing) return;
+    const isClosing = (event.key === "Enter" && !event.shiftKey) || (event.key === "Escape" && hasFailed);
+    if (!isClosing || event.nativeEvent.isComposing) return;
     event.preventDefault();
+    closingKey.current = event.key;
     event.currentTarget.blur();
   }
   return (
@@ -141,7 +156,11 @@ function TextField(props: FieldProps & { maxLength: number }) {
         onKeyDown={handleKeyDown}
         onBlur={saveDraft}
       />
-      {hasFailed && <FailureNotice />}
+      {hasFailed && (
+        <p className="failure" role="alert">
+          Not saved. Press Enter in the field to try again, or Escape to discard it.
+        </p>
+      )}
     </>
   );
 }

@@ -1,9 +1,10 @@
-import { useLiveQuery } from "livejoin/react";
+import { useLiveList } from "livejoin/react";
 import { useState } from "react";
 
 import { type IssueListFilter, type IssueListOrder, type TeamMembersRow, queries } from "./queries.js";
-import { LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+import { LoadMoreButton, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
 
+const PAGE_SIZE = 50;
 const ORDERS: Record<string, IssueListOrder[]> = {
   Newest: [],
   Priority: [{ priority: "asc" }],
@@ -26,7 +27,7 @@ export function IssueList({ projectId, members }: { projectId: number; members: 
     ...(fields.assignee && { assignee: { eq: fields.assignee } }),
   };
   const params = { project_id: projectId, filter, order: ORDERS[fields.order] ?? [] };
-  const list = useLiveQuery(queries.issue_list, params, { keepPreviousData: true });
+  const list = useLiveList(queries.issue_list, params, PAGE_SIZE, { keepPreviousData: true });
   return (
     <section className="issue-list">
       <div className="filter-bar">
@@ -52,11 +53,16 @@ export function IssueList({ projectId, members }: { projectId: number; members: 
             <option key={name}>{name}</option>
           ))}
         </select>
+        {list.status === "stale" && <span role="status">Updating…</span>}
       </div>
       {list.status === "error" && <p className="placeholder">{list.error.message}</p>}
       {list.status === "loading" && <LoadingNotice />}
-      {list.rows?.length === 0 && <p className="placeholder">No issue matches.</p>}
-      <ol>
+      {list.rows?.length === 0 && (
+        <p className="placeholder" data-result={list.status}>
+          No issue matches.
+        </p>
+      )}
+      <ol data-result={list.status}>
         {list.rows?.map((issue) => (
           <li key={issue.id}>
             <span className="issue-key">WB-{issue.id}</span>
@@ -68,6 +74,7 @@ export function IssueList({ projectId, members }: { projectId: number; members: 
           </li>
         ))}
       </ol>
+      <LoadMoreButton list={list} label="Show more issues" />
     </section>
   );
 }

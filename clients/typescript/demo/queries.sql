@@ -29,4 +29,4 @@ SELECT i.id, i.title, i.status, i.priority
 FROM issues i
 WHERE i.team_id = :jwt_team_id AND i.project_id = :project_id AND :filter
 ORDER BY :order, i.id DESC
-LIMIT 50;
+LIMIT :limit;

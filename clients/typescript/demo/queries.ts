@@ -104,6 +104,7 @@ export interface IssueListParams {
   readonly project_id: livejoin.Int64 | bigint;
   readonly filter?: IssueListFilter;
   readonly order?: readonly IssueListOrder[];
+  readonly limit: livejoin.Int64 | bigint;
 }
 
 export interface IssueListRow {

@@ -1,5 +1,8 @@
+import type { ListResult } from "livejoin";
 import { useConnectionState } from "livejoin/react";
 import { type SyntheticEvent, useState } from "react";
+
+import { type Creation, setFailedCreation, useFailedCreations } from "./activity.js";
 
 export const STATUS_LABELS = {
   backlog: "Backlog",
@@ -27,30 +30,26 @@ export function LoadingNotice() {
   return <p className="placeholder">{staleness ? `Waiting, because ${staleness.message}.` : "Loading…"}</p>;
 }
 
-export function FailureNotice() {
-  return (
-    <p className="failure" role="alert">
-      Not saved. Press Enter in the field to try again.
-    </p>
-  );
-}
-
-/** A one-line form that clears itself when Enter submits it, and gets its text back if `onSubmit` resolves to false. */
+/**
+ * A one-line form that clears itself when Enter submits it. If `onSubmit` resolves to false, the text returns to the
+ * field after any newer one, and stays listed until it is saved or discarded. `formId` identifies the form across mounts.
+ */
 export function LineForm(props: {
+  formId: string;
   placeholder: string;
   maxLength: number;
-  onSubmit: (text: string) => Promise<boolean>;
+  onSubmit: (creation: Creation) => Promise<boolean>;
 }) {
-  const [text, setText] = useState("");
-  const [hasFailed, setHasFailed] = useState(false);
+  const failures = useFailedCreations(props.formId);
+  const [draft, setDraft] = useState<string>();
+  const text = draft ?? failures[0]?.text ?? "";
   async function handleSubmit(event: SyntheticEvent) {
     event.preventDefault();
-    const submittedText = text.trim();
-    setText("");
-    setHasFailed(false);
-    if (submittedText === "" || (await props.onSubmit(submittedText))) return;
-    setText((newerText) => `${submittedText} ${newerText}`.trim());
-    setHasFailed(true);
+    setDraft(undefined);
+    const newCreation = { key: crypto.randomUUID(), text: text.trim(), isRetry: false };
+    const creation = failures.find(({ text }) => text === newCreation.text) ?? newCreation;
+    setFailedCreation(props.formId, creation, false);
+    if (creation.text !== "" && !(await props.onSubmit(creation))) setFailedCreation(props.formId, creation, true);
   }
   return (
     <form className="line-form" onSubmit={(event) => void handleSubmit(event)}>
@@ -60,9 +59,29 @@ export function LineForm(props: {
         maxLength={props.maxLength}
         autoComplete="off"
         value={text}
-        onChange={(event) => setText(event.currentTarget.value)}
+        onChange={(event) => setDraft(event.currentTarget.value)}
       />
-      {hasFailed && <FailureNotice />}
+      {failures.map((creation) => (
+        <p key={creation.key} className="failure" role="alert">
+          Not saved: “{creation.text}”. Press Enter in the field to try again.{" "}
+          <button type="button" onClick={() => setFailedCreation(props.formId, creation, false)}>
+            Discard
+          </button>
+        </p>
+      ))}
     </form>
+  );
+}
+
+export function LoadMoreButton({ list, label }: { list: ListResult<unknown>; label: string }) {
+  return (
+    list.hasMore && (
+      <>
+        <button className="load-more" disabled={list.isLoadingMore} onClick={list.loadMore}>
+          {label}
+        </button>
+        {list.loadMoreError && <p className="failure">{list.loadMoreError.message}</p>}
+      </>
+    )
   );
 }

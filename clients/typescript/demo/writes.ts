@@ -2,21 +2,26 @@
 
 import type { EditQuery, Int64, LiveClient, Version } from "livejoin";
 
-import { addPendingWrites, logError, logEvent, setFailedValues } from "./activity.js";
+import { type Creation, addPendingWrites, logEvent, setFailedValues } from "./activity.js";
 import { callApi, formatVersion } from "./api.js";
 import { type BoardRow, type IssueRow, type TeamMembersRow, queries } from "./queries.js";
 
 export type IssueValues = Partial<Omit<IssueRow, "id">>;
 
 let nextTemporaryId = -1;
+/** Settles when the backend has answered every request so far. */
+let lastRequest: Promise<unknown> = Promise.resolve();
+/** The newest update of each `ISSUE COLUMN`. Only its failure is offered for a retry. */
+const lastUpdatesByField = new Map<string, IssueValues>();
 
 /** The backend assigns the id of a new row, so that of an optimistic one is negative. */
 export const isTemporaryId = (id: Int64): boolean => Number(id) < 0;
 
-export function createIssue(client: LiveClient, title: string, status: string): Promise<boolean> {
+export function createIssue(client: LiveClient, creation: Creation, status: string): Promise<boolean> {
+  const title = creation.text;
   const assignee = { assignee_name: null, assignee_avatar_url: null };
   const issue = { id: nextTemporaryId--, title, status, priority: 2, comment_count: 0, ...assignee };
-  return sendWrite(client, "POST", "issues", { title, status }, (editQuery) => {
+  return sendWrite(client, { method: "POST", path: "issues", body: { title, status }, creation }, (editQuery) => {
     editQuery(queries.board, (board) => {
       board.insert(issue);
       board.sort(compareCards);
@@ -30,30 +35,41 @@ export async function updateIssue(client: LiveClient, issue: Pick<IssueRow, "id"
   const assignee_name = listMembers(client).find(({ id }) => id === assignee_id)?.display_name ?? null;
   const isIssue = ({ id }: { id: Int64 }) => id === issue.id;
   setFailedValues(issue.id, values, false);
-  const isSaved = await sendWrite(client, "PATCH", `issues/${issue.id}`, values, (editQuery) => {
-    editQuery(queries.issue, (result) => result.update(isIssue, values));
-    // The board lacks the row of a closed issue, so a reopened one appears with its commit.
-    if (issue.status === "done") return;
-    editQuery(queries.board, (board) => {
-      board.update(isIssue, (card) => ({
-        title: title ?? card.title,
-        status: status ?? card.status,
-        priority: priority ?? card.priority,
-        ...(assignee_id !== undefined && { assignee_name }),
-      }));
-      board.sort(compareCards);
-    });
-    if (status === undefined) return;
-    addToCount(editQuery, issue.status, -1);
-    addToCount(editQuery, status, 1);
-  });
-  if (!isSaved) setFailedValues(issue.id, values, true);
+  for (const column of Object.keys(values)) lastUpdatesByField.set(`${issue.id} ${column}`, values);
+  const isSaved = await sendWrite(
+    client,
+    { method: "PATCH", path: `issues/${issue.id}`, body: values },
+    (editQuery) => {
+      editQuery(queries.issue, (result) => result.update(isIssue, values));
+      // The board lacks the row of a closed issue, so a reopened one appears with its commit.
+      if (issue.status === "done") return;
+      editQuery(queries.board, (board) => {
+        board.update(isIssue, (card) => ({
+          title: title ?? card.title,
+          status: status ?? card.status,
+          priority: priority ?? card.priority,
+          ...(assignee_id !== undefined && { assignee_name }),
+        }));
+        board.sort(compareCards);
+      });
+      if (status === undefined) return;
+      addToCount(editQuery, issue.status, -1);
+      addToCount(editQuery, status, 1);
+    },
+  );
+  for (const [column, value] of Object.entries(values)) {
+    if (lastUpdatesByField.get(`${issue.id} ${column}`) !== values) continue;
+    lastUpdatesByField.delete(`${issue.id} ${column}`);
+    setFailedValues(issue.id, { [column]: value }, !isSaved);
+  }
 }
 
-export function createComment(client: LiveClient, issueId: Int64, body: string): Promise<boolean> {
+export function createComment(client: LiveClient, issueId: Int64, creation: Creation): Promise<boolean> {
+  const body = creation.text;
   const author_name = listMembers(client).find(({ is_viewer }) => is_viewer)?.display_name ?? null;
   const comment = { id: nextTemporaryId--, body, author_name };
-  return sendWrite(client, "POST", `issues/${issueId}/comments`, { body }, (editQuery) => {
+  const request = { method: "POST", path: `issues/${issueId}/comments`, body: { body }, creation };
+  return sendWrite(client, request, (editQuery) => {
     editQuery(queries.issue_comments, (comments, params) => params.issue_id === issueId && comments.insert(comment, 0));
     editQuery(queries.board, (board) =>
       board.update(
@@ -84,19 +100,24 @@ function listMembers(client: LiveClient): readonly TeamMembersRow[] {
 /** Resolves to true once the results include the write, or to false if it has failed. */
 async function sendWrite(
   client: LiveClient,
-  method: string,
-  path: string,
-  body: object,
+  { method, path, body, creation }: { method: string; path: string; body: object; creation?: Creation },
   optimistic: (editQuery: EditQuery) => void,
 ): Promise<boolean> {
-  const send = (mutationId: string) => callApi<{ version: Version }>(method, `${path}?mutation_id=${mutationId}`, body);
+  // Concurrent requests could commit in any order, so each waits for the previous one.
+  function send(mutationId: string) {
+    const query = new URLSearchParams({ mutation_id: mutationId, ...(creation && { creation_key: creation.key }) });
+    const request = lastRequest.then(() => callApi<{ version: Version }>(method, `${path}?${query}`, body));
+    lastRequest = request.catch(() => undefined);
+    return request;
+  }
   addPendingWrites(1);
   try {
-    const { version } = await client.mutate({ optimistic, send });
+    // The results may already have the row of a retry, which an optimistic one would duplicate.
+    const { version } = await client.mutate(creation?.isRetry ? { send } : { optimistic, send });
     logEvent("info", `Your edit is committed at ${formatVersion(version)}`);
     return true;
   } catch (error) {
-    logError(error);
+    logEvent("error", `${method} ${path} ${JSON.stringify(body)} failed: ${String(error)}`);
     return false;
   } finally {
     addPendingWrites(-1);

@@ -6,8 +6,8 @@ import { type IncomingMessage, createServer, get } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import type { Browser, Page } from "playwright-core";
-import { afterEach, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import type { Browser, Page, Route } from "playwright-core";
+import { afterEach, beforeAll, beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 
 import type { ClusterStatus } from "../demo/api.js";
 import { BUNDLE_PATH, bundlePage } from "../demo/build.js";
@@ -441,10 +441,10 @@ describe("two tabs", () => {
   });
 });
 
-describe("open bugs of the page", () => {
+describe("failed writes and long lists", () => {
   /** Creates an issue, and opens its panel in a new tab. */
-  async function openIssue(title: string): Promise<Page> {
-    const page = await openTab();
+  async function openIssue(title: string, renderer = "preact"): Promise<Page> {
+    const page = await openTab(renderer === "react" ? bundlePage("react") : undefined);
     onTestFinished(() => page.close());
     await createIssue(title);
     await findCard(page, title).click();
@@ -458,7 +458,7 @@ describe("open bugs of the page", () => {
     await findCard(page, markerTitle).waitFor();
   }
 
-  test.fails("TOOL22: Escape undoes a title whose save has failed", async () => {
+  test("TOOL22: Escape undoes a title whose save has failed", async () => {
     const page = await openIssue("An original title");
     await page.route("**/api/issues/**", (route) => route.abort());
     await submitText(page, "Title", "A failed title");
@@ -474,7 +474,90 @@ describe("open bugs of the page", () => {
     expect(cards).toBe(1);
   });
 
-  test.fails("TOOL23: the retry of a comment whose reply was lost stores it once", async () => {
+  test.each(["preact", "react"])("only Enter sends a failed title again, with %s", async (renderer) => {
+    const page = await openIssue(`Fail and leave ${renderer}`, renderer);
+    const title = page.getByPlaceholder("Title");
+    await page.route("**/api/issues/**", (route) => route.abort());
+    await submitText(page, "Title", "Never saved");
+    await page.getByRole("alert").waitFor();
+    await page.unroute("**/api/issues/**");
+    await title.focus();
+    await title.blur();
+    await title.fill("Never saved, and edited");
+    await title.press("Escape");
+    await waitForEarlierWrites(page, `After leaving ${renderer}`);
+    expect(await findCard(page, `Fail and leave ${renderer}`).filter({ hasNotText: "not saved" }).count()).toBe(1);
+  });
+
+  /** Returns a function that resolves to the page's first write, which waits until the test handles it. */
+  async function holdFirstWrite(page: Page): Promise<() => Promise<Route>> {
+    const routes: Route[] = [];
+    await page.route("**/api/issues/**", (route) => (routes.push(route) > 1 ? route.continue() : undefined));
+    return () => vi.waitUntil(() => routes[0], 60_000);
+  }
+
+  test("a delayed edit commits before the next one", async () => {
+    const page = await openIssue("Edit twice");
+    const waitForFirstWrite = await holdFirstWrite(page);
+    await submitText(page, "Title", "The delayed title");
+    await submitText(page, "Title", "The following title");
+    await createIssue("During the delay");
+    await (await waitForFirstWrite()).continue();
+    await waitForEarlierWrites(page, "After the delay");
+    expect(await findCard(tabs[0], "The following title").count()).toBe(1);
+    expect(await page.getByRole("log").getByText("Your edit is committed").count()).toBe(2);
+  });
+
+  test("an edit that fails and arrives late neither hides nor overwrites the next one", async () => {
+    const page = await openIssue("Arrive late");
+    const waitForFirstWrite = await holdFirstWrite(page);
+    await submitText(page, "Title", "The abandoned title");
+    await submitText(page, "Title", "The replacing title");
+    const route = await waitForFirstWrite();
+    await route.abort();
+    await findCard(tabs[0], "The replacing title").waitFor();
+    const path = route.request().url().split("/api/")[1] as string;
+    expect((await callApi("PATCH", path, { title: "The abandoned title" })).status).toBe(400);
+    await waitForEarlierWrites(page, "After the late edit");
+    expect(await page.getByPlaceholder("Title").inputValue()).toBe("The replacing title");
+    expect(await page.getByRole("alert").count()).toBe(0);
+  });
+
+  test.each(["preact", "react"])(
+    "comments that fail after their card is closed are kept, with %s",
+    async (renderer) => {
+      const page = await openIssue(`Close early ${renderer}`, renderer);
+      const routes: Route[] = [];
+      await page.route("**/api/issues/**", (route) => void routes.push(route));
+      for (const text of ["The first text", "The second text"]) await submitText(page, "Write a comment", text);
+      await clickCloseButton(page);
+      for (const index of [0, 1]) await (await vi.waitUntil(() => routes[index], 60_000)).abort();
+      await page.unroute("**/api/issues/**");
+      await findCard(page, `Close early ${renderer}`).getByText("The second text").click();
+      for (const text of ["The first text", "The second text"]) {
+        await expect.poll(() => page.getByPlaceholder("Write a comment").inputValue()).toBe(text);
+        await page.getByPlaceholder("Write a comment").press("Enter");
+      }
+      await expect
+        .poll(() => page.locator(".comment p").allTextContents())
+        .toEqual(["The second text", "The first text"]);
+      expect(await page.locator(".failure").count()).toBe(0);
+    },
+  );
+
+  test("the retry of an issue whose reply was lost stores it once", async () => {
+    const page = await openTab();
+    onTestFinished(() => page.close());
+    await page.route("**/api/issues?*", (route) => route.fetch().then(() => route.abort()));
+    await submitText(page, "New issue", "Created once");
+    await page.getByRole("alert").waitFor();
+    await page.unroute("**/api/issues?*");
+    await page.getByPlaceholder("New issue").first().press("Enter");
+    await waitForEvent(page, "Your edit is committed");
+    expect([await findCard(page, "Created once").count(), await page.getByRole("alert").count()]).toEqual([1, 0]);
+  });
+
+  test("TOOL23: the retry of a comment whose reply was lost stores it once", async () => {
     const page = await openIssue("Lose a reply");
     await page.route("**/api/issues/**", (route) => route.fetch().then(() => route.abort()));
     await submitText(page, "Write a comment", "Sent twice");
@@ -485,7 +568,7 @@ describe("open bugs of the page", () => {
     expect(await page.locator(".comment", { hasText: "Sent twice" }).count()).toBe(1);
   });
 
-  test.fails("TOOL24: a list of 51 issues shows all, or says that there are more", async () => {
+  test("TOOL24: a list of 51 issues shows all, or says that there are more", async () => {
     const page = await openTab();
     onTestFinished(() => page.close());
     for (let index = 0; index < 51; index++)
@@ -495,6 +578,30 @@ describe("open bugs of the page", () => {
     await page.locator(".list-title", { hasText: "One of many 50" }).waitFor();
     await page.locator(".list-title", { hasText: /^One of many 1$/ }).waitFor();
     expect(await page.locator(".issue-list").innerText()).toMatch(/One of many 0|\bmore\b/);
+    await page.getByRole("button", { name: "Show more issues" }).click();
+    await expect.poll(() => page.locator(".list-title").count()).toBe(51);
+  });
+
+  test("the rows of the previous filter are marked until the new ones arrive", async () => {
+    const page = await browser.newPage();
+    onTestFinished(() => page.close());
+    let heldMessages: (() => void)[] | undefined;
+    await page.routeWebSocket(/./, (socket) => {
+      const server = socket.connectToServer();
+      socket.onMessage((message) =>
+        heldMessages ? heldMessages.push(() => server.send(message)) : server.send(message),
+      );
+    });
+    await page.goto(`${pageUrl}/#${accessToken}`);
+    await page.getByRole("button", { name: "Filter and search" }).click();
+    await page.locator("ol[data-result=live] .list-title").first().waitFor();
+    const messages: (() => void)[] = (heldMessages = []);
+    await page.getByLabel("search").fill("SAML");
+    await page.getByRole("status").getByText("Updating").waitFor();
+    await page.locator("ol[data-result=stale] .list-title").first().waitFor();
+    heldMessages = undefined;
+    messages.forEach((sendMessage) => sendMessage());
+    await expect.poll(() => page.locator("ol[data-result=live] .list-title").count()).toBe(1);
   });
 });
 

@@ -115,4 +115,15 @@ test("the HTML has its rows, the tab resumes them, and a write shows once", { ti
     "Open: 1,Write a query",
   ];
   expect([await states.jsonValue(), pageErrors]).toEqual([expectedStates, []]);
+
+  // The response of a committed insert is lost.
+  await page.route(`${pageUrl}/`, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.getByLabel("New todo").fill("Sent twice");
+  await page.keyboard.press("Enter");
+  await page.getByRole("alert").getByText("Sent twice").waitFor();
+  await Promise.all([page.waitForResponse(`${pageUrl}/`), page.getByRole("button", { name: "Try again" }).click()]);
+  await page.getByLabel("New todo").fill("After the retry");
+  await page.keyboard.press("Enter");
+  await otherPage.getByLabel("After the retry").waitFor();
+  expect([await otherPage.getByLabel("Sent twice").count(), await page.getByText("Not saved").count()]).toEqual([1, 0]);
 });

@@ -25,11 +25,9 @@ async function commitMutation(mutationId: string, sql: string, values: unknown[]
 }
 
 export async function insertTodo(mutationId: string, id: string, title: string): Promise<void> {
-  await commitMutation(mutationId, "INSERT INTO todos (id, owner, title) VALUES ($1, $2, $3)", [
-    id,
-    getUserId(),
-    title,
-  ]);
+  // A retry has the same id, and the first attempt may have committed although its response was lost.
+  const sql = "INSERT INTO todos (id, owner, title) VALUES ($1, $2, $3) ON CONFLICT (id) DO NOTHING";
+  await commitMutation(mutationId, sql, [id, getUserId(), title]);
 }
 
 export async function setTodoDone(mutationId: string, id: string, isDone: boolean): Promise<void> {

@@ -8,6 +8,7 @@ mod edits;
 mod traffic;
 mod web;
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{IsTerminal, stdout};
 use std::net::Ipv4Addr;
@@ -69,18 +70,23 @@ struct DemoState {
     withheld_tables: Vec<data::Table>,
     is_traffic_paused: bool,
     allocated_id_count: u64,
+    /// The row that each key of the page has created. A real backend has a unique column for this.
+    row_ids_by_creation_key: HashMap<String, u64>,
+    /// The sequence number in the newest mutation id of each tab.
+    last_sequences_by_client: HashMap<String, u64>,
+}
+
+impl DemoState {
+    /// Returns an id for a new issue or comment. Ids are not reused after a rewind.
+    fn allocate_id(&mut self) -> u64 {
+        self.allocated_id_count += 1;
+        data::INITIAL_ID_MAX + self.allocated_id_count
+    }
 }
 
 impl Demo {
     fn lock_state(&self) -> MutexGuard<'_, DemoState> {
         self.state.lock().expect("no code panics while it holds the lock")
-    }
-
-    /// Returns an id for a new issue or comment. Ids are not reused after a rewind.
-    fn allocate_id(&self) -> u64 {
-        let mut state = self.lock_state();
-        state.allocated_id_count += 1;
-        data::INITIAL_ID_MAX + state.allocated_id_count
     }
 
     async fn commit_operations(&self, operations: Vec<Value>) -> anyhow::Result<Version> {

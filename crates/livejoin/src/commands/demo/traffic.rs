@@ -35,7 +35,7 @@ pub async fn generate_traffic(demo: &Demo) -> Infallible {
         let is_featured = commit_count % FEATURED_COMMIT_PERIOD == 0;
         let team_id =
             if is_featured { FEATURED_TEAM_ID } else { rand::random_range(FEATURED_TEAM_ID + 1..=TEAM_COUNT) };
-        let comment_id = rand::random_bool(0.5).then(|| demo.allocate_id());
+        let comment_id = rand::random_bool(0.5).then(|| demo.lock_state().allocate_id());
         let mut operations = draw_operations(&mut rand::rng(), team_id, comment_id);
         if comment_ids.len() >= COMMENT_COUNT_MAX {
             operations.push(json!({"op": "delete", "table": Table::Comments, "key": {"id": comment_ids.pop_front()}}));
