@@ -6,7 +6,7 @@ x-node: &node
   image: livejoin
   pull_policy: never
   restart: unless-stopped
-  # A node drains for up to 20 s, and an engine or a gateway for as long as it makes progress.
+  # A node drains for up to 20 s, and an engine or a gateway for up to 160 s while it makes progress.
   stop_grace_period: 180s
   read_only: true
   cap_drop: [ALL]

@@ -12,7 +12,7 @@ spec:
       # Service links would define variables with the prefix LIVEJOIN_.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      # A node drains for up to 20 s, and an engine or a gateway for as long as it makes progress.
+      # A node drains for up to 20 s, and an engine or a gateway for up to 160 s while it makes progress.
       terminationGracePeriodSeconds: 180
       securityContext:
         runAsNonRoot: true

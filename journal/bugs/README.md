@@ -584,7 +584,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
 | U47 | **partly fixed** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
 | U48 | **partly fixed** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
-| U49 | **open** | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
+| U49 | fixed | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
 | A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |
 | PG1 | **partly fixed** | [a paused or lost source kept its locks](PG1-locks-of-a-paused-source.md) |
 | PG2 | fixed | [a full log blocked PostgreSQL's shutdown and DDL](PG2-full-log-blocks-postgres.md) |
@@ -634,7 +634,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1103 | **partly fixed** | [safe guards of two keys are refused](T1103-safe-guards-of-two-keys.md) |
 | T1104 | **partly fixed** | [the fixes of T401 and T402 refuse safe queries](T1104-safe-queries-of-schema-files.md) |
 | T1105 | fixed | [a row that either key selects admits both](T1105-row-that-either-key-selects.md) |
-| T1201 | **partly fixed** | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
+| T1201 | fixed | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
 | T1202 | **partly fixed** | [JSON documents take more of an engine's disk than in `540a432`](T1202-json-rows-take-more-disk.md) |
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 | T1501 | **open** | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |

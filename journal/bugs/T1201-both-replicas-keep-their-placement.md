@@ -10,7 +10,9 @@ for good, the wait was 8.3 s instead of 3.3 s.
 **Fix.** If the restarting engines are in several failure domains, and at least as many others are ready, an absent one loses its partitions at once, and a joining one after 5 s. The two
 cases now take 5.4 and 3.2 s (one run each, on a shared machine).
 
-**What remains.** If most engines restart and cannot become ready, the few others still take over only after 60 s. A shorter time would make the first engines of a slow restart load all partitions.
+If most engines restarted and could not become ready, the few others still took over only after 60 s. A shorter time would make the first engines of a slow restart load all partitions.
+A gateway can tell the two cases apart: an engine that is loading answers on its link, and one without the log does not. So it removes a joining engine whose link is down 5 s after
+the join, and its fetches make the others load what its views need.
 
-**Test.** `take_over_early_from_a_minority_with_both_replicas_of_a_partition` in `crates/cluster`. The remainder is the expected failure
-`take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready` in `crates/simulation`: tabs wait 61 s if three of four engines cannot reach the log.
+**Test.** `take_over_early_from_a_minority_with_both_replicas_of_a_partition` in `crates/cluster`, and
+`take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready` in `crates/simulation`, which was an expected failure with a wait of 61 s.

@@ -101,10 +101,15 @@ pub trait Node {
     /// returned deadline. A deadline that is not in the future asks for another call after pending input is read.
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant;
 
-    /// Returns whether the node has caught up, so that it is safe to take down another one.
+    /// Returns whether the node has caught up, so that others may give it work.
     fn is_ready(&self) -> bool;
 
-    /// Starts a graceful shutdown. The process exits once `is_drained` holds, or once the drain makes no progress.
+    /// Returns whether it is safe to take down another node, which is what operators are told.
+    fn can_replace_peer(&self) -> bool {
+        self.is_ready()
+    }
+
+    /// Starts a graceful shutdown. The process exits once `is_drained` holds, or once the drain times out.
     fn start_draining(&mut self, _environment: &mut dyn Environment) {}
 
     fn is_drained(&self) -> bool {

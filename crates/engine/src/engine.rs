@@ -24,8 +24,9 @@ use crate::bases::{Bases, StorageConfig};
 use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
+use crate::lifecycle::{Lifecycle, LifecycleSample};
 use crate::liveness::Liveness;
-use crate::load::{LagSample, LoadMeter};
+use crate::load::{LagSample, LoadLevel, LoadMeter};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
@@ -75,6 +76,7 @@ pub struct Engine {
     /// Present once membership has delivered a list.
     restarting_engines: Option<RestartingEngines>,
     loaded_partitions: LoadedPartitions,
+    lifecycle: Lifecycle,
     verification: Verification,
     load_meter: LoadMeter,
     releases: Releases,
@@ -98,6 +100,7 @@ impl Engine {
             idle_store: store,
             restarting_engines: None,
             loaded_partitions: LoadedPartitions::default(),
+            lifecycle: Lifecycle::default(),
             verification: Verification::default(),
             load_meter: LoadMeter::default(),
             releases: Releases::default(),
@@ -397,6 +400,17 @@ impl Engine {
         }
     }
 
+    fn advance_lifecycle(&mut self, now: Instant) {
+        let mut lifecycle = std::mem::take(&mut self.lifecycle);
+        lifecycle.advance_state(now, || LifecycleSample {
+            is_loaded: self.is_ready(),
+            view_count: self.gateways.count_subscribers(),
+            are_standbys_delayed: self.fetches.has_new_standbys()
+                || self.replica.as_ref().is_some_and(|replica| replica.load_level > LoadLevel::Current),
+        });
+        self.lifecycle = lifecycle;
+    }
+
     /// Exchanges reads with the store. Returns whether that has created work.
     fn exchange_reads(&mut self, environment: &mut dyn Environment) -> bool {
         let Some(replica) = &mut self.replica else { return false };
@@ -529,6 +543,7 @@ impl Node for Engine {
     }
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
+        self.lifecycle.set_members(&self.config.name, members);
         self.restarting_engines.get_or_insert_default().set_members(members, environment.get_time());
         self.update_owned_partitions(environment.get_time());
     }
@@ -543,11 +558,12 @@ impl Node for Engine {
             environment.close_link(link);
             self.handle_link_closed(environment, link);
         }
-        if self.restarting_engines.as_mut().is_some_and(|engines| engines.expire_restarts(now)) {
+        if self.restarting_engines.as_mut().is_some_and(|engines| engines.expire_restarts(now, |_| false)) {
             self.update_owned_partitions(now);
             self.replica.iter_mut().for_each(|replica| replica.inputs.expedite_deferred_loads(now));
         }
         self.review_load(now);
+        self.advance_lifecycle(now);
         let release_deadline = self.release_views(now);
         let memory_deadline = self.review_memory(now);
         self.exchange_reads(environment);
@@ -614,8 +630,16 @@ impl Node for Engine {
         self.restarting_engines.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
     }
 
+    fn can_replace_peer(&self) -> bool {
+        self.is_ready() && self.lifecycle.has_standbys()
+    }
+
+    fn start_draining(&mut self, environment: &mut dyn Environment) {
+        self.lifecycle.start_draining(environment.get_time());
+    }
+
     fn is_drained(&self) -> bool {
-        self.gateways.count_subscribers() == 0
+        self.lifecycle.is_drained(self.gateways.count_subscribers())
     }
 
     fn count_undrained_work(&self) -> usize {

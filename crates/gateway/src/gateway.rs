@@ -445,12 +445,15 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn update_placement(&mut self, now: Instant) {
         let members = self.restarting_engines.list_members();
         self.services.directory.set_engines(&members);
-        self.services.engines.links.selector.set_members(&members, now);
+        let selector = &mut self.services.engines.links.selector;
+        selector.set_members(&members, now);
+        selector.set_draining_engines(self.restarting_engines.iter_terminated_addresses().cloned().collect());
     }
 
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = self.services.now;
-        if self.restarting_engines.expire_restarts(now) {
+        let selector = &self.services.engines.links.selector;
+        if self.restarting_engines.expire_restarts(now, |address| selector.is_down(address)) {
             self.update_placement(now);
         }
         if now >= self.next_tick_at + PAUSE_THRESHOLD {

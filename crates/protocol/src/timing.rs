@@ -70,8 +70,10 @@ pub const INPUT_LEASE: Duration = INPUT_LEASE_RENEWAL_INTERVAL.saturating_mul(30
 pub const DEFERRED_LOAD_DELAY: Duration = VIEW_LINK_EXPIRY_TIMEOUT.saturating_add(ROUND_TRIP_TIME_MAX);
 /// An engine that leaves the member list without a drain keeps its partitions for this long, since a supervisor restarts it sooner.
 pub const ENGINE_ABSENCE_TIMEOUT: Duration = DEFERRED_LOAD_DELAY;
-/// If it returns by then, it has this long to become ready.
-pub const ENGINE_RESTART_TIMEOUT: Duration = INPUT_LEASE.saturating_mul(2);
+/// The same after a drain, which may be followed by the download of an image and the start of a container.
+pub const DRAINED_ENGINE_ABSENCE_TIMEOUT: Duration = INPUT_LEASE;
+/// If it returns by then, it keeps them until it is ready, or until the whole restart has taken this long.
+pub const ENGINE_RESTART_TIMEOUT: Duration = INPUT_LEASE.saturating_mul(4);
 
 // Staleness.
 

@@ -35,7 +35,9 @@ impl<N: Node + 'static> Reporter<N> {
     pub async fn describe_node(&self) -> Result<Value, NodeStoppedError> {
         let (is_ready, application_version, status) = self
             .handle
-            .call(|node, environment| (node.is_ready(), node.get_application_version(), node.get_status(environment)))
+            .call(|node, environment| {
+                (node.can_replace_peer(), node.get_application_version(), node.get_status(environment))
+            })
             .await?;
         let protocol_range = ProtocolRange::get_supported();
         Ok(json!({

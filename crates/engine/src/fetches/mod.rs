@@ -98,6 +98,11 @@ impl Fetches {
         self.table.get_queue().get_new_count() >= FETCH_BACKLOG_COUNT_MIN
     }
 
+    /// Returns whether the fetch of a standby waits for its start.
+    pub fn has_new_standbys(&self) -> bool {
+        self.table.get_queue().has_new_standbys()
+    }
+
     /// See `ViewBatch::lacks_idle_time`.
     pub fn lacks_idle_time(&self, now: Instant) -> bool {
         self.standby_gate.lacks_idle_time(now)

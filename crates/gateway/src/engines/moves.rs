@@ -2,7 +2,8 @@
 //!
 //! One rule serves failures, drains, scaling and recoveries. A view that is not on its route gets a standby there, and
 //! moves by a promotion once that standby is current. Its previous opening then is a standby, and a standby is closed only
-//! when its replacement is open.
+//! when its replacement is open. A draining engine exits once it has no view, so its standbys are closed without a replacement:
+//! it usually returns before another engine would have loaded their partitions.
 //!
 //! A view without a usable standby fetches again on another engine only if it has no result yet, or if its engine has
 //! stalled or cannot serve it. A lag is no reason: the other engine would read the rows from disk, which can take longer.
@@ -146,11 +147,32 @@ impl Moves {
     fn review_view(&mut self, environment: &mut dyn Environment, engines: &mut Engines, key: ViewKey) {
         let Some(view) = engines.views.find_view(key) else { return };
         let Some(source) = view.get_link() else { return engines.views.request_route(key) };
-        match engines.links.find_other_route(view.get_spec(), source) {
+        let (route, has_answer) = (engines.links.find_other_route(view.get_spec(), source), view.get_head().is_some());
+        self.close_draining_standbys(engines, key, route.as_ref());
+        match route {
             Some(route) => self.move_to_route(environment, engines, key, source, &route),
-            None if view.get_head().is_some() => self.maintain_standby(environment, engines, key, source),
+            None if has_answer => self.maintain_standby(environment, engines, key, source),
             // Its first answer requests another review.
             None => {}
+        }
+    }
+
+    /// Keeps a standby on `route`, and all of them until the view's promotion is answered.
+    fn close_draining_standbys(
+        &mut self,
+        Engines { links, views, .. }: &mut Engines,
+        key: ViewKey,
+        route: Option<&Address>,
+    ) {
+        while let Some(link) = views[key].get_standbys().iter().map(|standby| standby.link).find(|link| {
+            let address = links[*link].get_address();
+            links.selector.is_draining(address) && Some(address) != route
+        }) {
+            let is_promoting = views[key].get_opening().is_some_and(|opening| opening.get_promotion_id().is_some());
+            if is_promoting {
+                return self.request_review(key);
+            }
+            views.close_standby(links, key, link);
         }
     }
 
@@ -259,21 +281,16 @@ impl Moves {
         let Some(address) = links.selector.get_standby_route(view.get_spec()).cloned() else {
             return views.close_other_standbys(links, key, None);
         };
-        // Both conditions end with a change of the routes. The second holds only while the view has no route.
-        if links.selector.get_health(&address) >= Health::Lagging || address == *links[source].get_address() {
+        // These conditions end with a change of the routes. The last holds only while the view has no route.
+        if links.selector.get_health(&address) >= Health::Lagging
+            || links.selector.is_draining(&address)
+            || address == *links[source].get_address()
+        {
             return;
         }
         let target = links.get_or_open_link(environment, &address);
-        let delays_drain =
-            view.get_standbys().iter().any(|it| links.selector.is_draining(links[it.link].get_address()));
-        if delays_drain {
-            self.request_retry(key);
-        }
         match view.find_standby(target).map(|standby| standby.state) {
             Some(StandbyState::Open { .. }) => views.close_other_standbys(links, key, Some(target)),
-            _ if delays_drain && lacks_standby_memory(links, target) => {
-                views.close_other_standbys(links, key, Some(target));
-            }
             Some(StandbyState::Requested) => {}
             // The views that will return to a recovering engine get their standbys first, which relieves their substitute.
             None if links.selector.get_health(&address) == Health::Recovering
@@ -284,7 +301,7 @@ impl Moves {
             }
             // An engine defers the loads of a failed one, which usually returns. A drain waits for them, so its fetches start them.
             None if links.selector.get_availability(&address, view.get_spec()) == Availability::Current
-                || delays_drain =>
+                || links.selector.is_draining(links[source].get_address()) =>
             {
                 views.request_standby(links, key, target);
             }

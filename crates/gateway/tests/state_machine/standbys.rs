@@ -69,17 +69,37 @@ fn return_to_a_briefly_paused_engine_without_a_fetch() {
 }
 
 #[test]
-fn keep_a_standby_on_a_draining_engine_until_its_replacement_is_open() {
+fn keep_a_standby_on_a_draining_engine_until_its_promotion_is_answered() {
     let (mut cluster, client, engine_index) = start_with_standby();
+    let standby_index = list_standby_engines(&cluster)[0];
     set_engines_cold(&mut cluster, true);
+    cluster.engines[standby_index].is_paused = true;
     cluster.members[engine_index].state = MemberState::Draining;
     cluster.announce_members();
-    commit_for_ms(&mut cluster, 0, 2000);
+    cluster.run_for_ms(110);
+    assert_eq!(cluster.metrics.moved_views.get(), 1);
+    assert!(list_standby_engines(&cluster).contains(&engine_index));
+    cluster.engines[standby_index].is_paused = false;
+    commit_for_ms(&mut cluster, 0, 200);
     cluster.assert_current(client);
-    assert_eq!(list_standby_engines(&cluster), [engine_index]);
-    set_engines_cold(&mut cluster, false);
-    cluster.run_for_ms(10);
-    assert!(matches!(list_standby_engines(&cluster)[..], [index] if index != engine_index));
+    assert_eq!((cluster.find_serving_engine(0), cluster.metrics.fetches.get()), (standby_index, 1));
+    assert!(list_standby_engines(&cluster).is_empty());
+}
+
+#[test]
+fn replace_the_standby_of_a_drained_engine_only_once_it_has_not_returned() {
+    let (mut cluster, client, engine_index) = start_with_standby();
+    cluster.members[engine_index].state = MemberState::Draining;
+    cluster.announce_members();
+    cluster.run_for_ms(500);
+    cluster.members.remove(engine_index);
+    cluster.engines[engine_index].is_down = true;
+    cluster.announce_members();
+    cluster.run_for_ms(29_000);
+    assert!(list_standby_engines(&cluster).is_empty());
+    cluster.run_for_ms(2000);
+    cluster.assert_current(client);
+    assert_eq!(cluster.metrics.standby_views.get(), 1);
 }
 
 #[test]

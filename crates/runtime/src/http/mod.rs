@@ -73,7 +73,7 @@ async fn serve_health<N: Node + 'static>(State(state): SharedState<N>) -> Result
 }
 
 async fn serve_readiness<N: Node + 'static>(State(state): SharedState<N>) -> Result<Response, NodeStoppedError> {
-    let is_ready = state.reporter.handle.call(|node, _| node.is_ready()).await?;
+    let is_ready = state.reporter.handle.call(|node, _| node.can_replace_peer()).await?;
     Ok(match (state.reporter.handle.is_draining(), is_ready) {
         (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n").into_response(),
         (false, false) => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n").into_response(),

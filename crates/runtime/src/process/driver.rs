@@ -84,7 +84,7 @@ impl<N: Node + 'static> Driver<N> {
         }
         let started_at = Instant::now();
         let deadline = node.poll(table);
-        table.metrics.is_ready.set(node.is_ready().into());
+        table.metrics.is_ready.set(node.can_replace_peer().into());
         self.authenticator.set_application_version(node.get_application_version());
         // The links are flushed first, so that their peers work while the hook does.
         let mut needs_poll = table.flush_links();

@@ -37,6 +37,9 @@ use crate::{ClientOptions, HttpServer, NodeOptions, Peers, ServerTls};
 /// A node whose drain makes no progress for this long exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The number of those periods after which it exits despite its progress. The files in `deploy` allow 180 s.
+const DRAIN_PERIOD_COUNT_MAX: usize = 8;
+
 /// Applies only until an engine is ready for the first time.
 const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -215,7 +218,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
             let count_work = || self.local_handle.inspect_node(N::count_undrained_work);
             tokio::select! {
                 _ = second_signal => {}
-                () = wait_for_stalled_drain(DRAIN_TIMEOUT, count_work) => {
+                () = wait_for_drain_timeout(DRAIN_TIMEOUT, count_work) => {
                     tracing::warn!(timeout = ?DRAIN_TIMEOUT, "drain timed out");
                 }
             }
@@ -232,10 +235,10 @@ impl<N: Node + 'static> NodeRuntime<N> {
     }
 }
 
-/// Returns after the first `period` in which `count_work` has not fallen.
-async fn wait_for_stalled_drain(period: Duration, mut count_work: impl FnMut() -> usize) {
+/// Returns after the first `period` in which `count_work` has not fallen, or after `DRAIN_PERIOD_COUNT_MAX` of them.
+async fn wait_for_drain_timeout(period: Duration, mut count_work: impl FnMut() -> usize) {
     let mut work = count_work();
-    loop {
+    for _ in 0..DRAIN_PERIOD_COUNT_MAX {
         tokio::time::sleep(period).await;
         let previous_work = std::mem::replace(&mut work, count_work());
         if work >= previous_work {
@@ -318,7 +321,15 @@ mod tests {
     #[tokio::test]
     async fn continue_a_drain_until_it_makes_no_progress() {
         let mut counts = [80_000, 79_000, 20_000, 20_000, 0].into_iter();
-        wait_for_stalled_drain(Duration::from_millis(1), || counts.next().unwrap()).await;
+        wait_for_drain_timeout(Duration::from_millis(1), || counts.next().unwrap()).await;
         assert_eq!(Vec::from_iter(counts), [0]);
+    }
+
+    #[tokio::test]
+    async fn end_a_slow_drain_before_the_supervisor_kills_the_node() {
+        let mut counts = (0..100).rev();
+        wait_for_drain_timeout(Duration::from_millis(1), || counts.next().unwrap()).await;
+        let period_count = 99 - counts.len() as u32;
+        assert!(DRAIN_TIMEOUT * period_count < Duration::from_secs(180), "{period_count} periods");
     }
 }

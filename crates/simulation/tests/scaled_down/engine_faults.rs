@@ -107,7 +107,6 @@ fn measure_takeover(restart_count: usize) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "T1201: the takeover from an unready majority waits for the restart timeout")]
 fn take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready() {
     let [initial_delay, delay] = [2, 3].map(measure_takeover);
     assert!(initial_delay <= 10 * SECOND, "{initial_delay:?}");
@@ -118,7 +117,6 @@ fn take_over_within_10_s_from_a_majority_that_restarts_and_stays_unready() {
 }
 
 #[test]
-#[should_panic(expected = "U49: the other engines load the partitions of a restarting one")]
 fn load_no_partition_on_other_engines_during_a_rolling_restart() {
     let mut simulation = start_four_engines();
     let drained_engine = simulation.cluster.list_nodes(Role::Engine).start;
@@ -129,6 +127,75 @@ fn load_no_partition_on_other_engines_during_a_rolling_restart() {
     });
     let load_count = simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count;
     assert_eq!(load_count, 0, "U49: the other engines load the partitions of a restarting one");
+}
+
+fn wait_for_exit(simulation: &mut Simulation, engine: usize) -> Duration {
+    let started_at = simulation.get_time();
+    simulation
+        .run_until_satisfied(|it| it.cluster.hosts[engine].process.is_some().then(|| "it is draining".to_owned()));
+    simulation.get_time() - started_at
+}
+
+fn can_replace_peer(simulation: &mut Simulation, engine: usize) -> bool {
+    simulation.cluster.access_process(engine).is_some_and(|(process, _)| process.get_node_mut().can_replace_peer())
+}
+
+/// Drains the first `count` engines at once, and returns the longest drain.
+fn drain_engines(simulation: &mut Simulation, count: usize) -> Duration {
+    let engines = simulation.cluster.list_nodes(Role::Engine).take(count);
+    engines.clone().for_each(|engine| simulation.cluster.drain_process(engine));
+    engines.map(|engine| wait_for_exit(simulation, engine)).sum()
+}
+
+#[test]
+fn restart_each_engine_once_the_previous_one_has_its_standbys_without_a_load_or_a_fetch() {
+    let mut simulation = start_four_engines();
+    let (engine_metrics, gateway_metrics) =
+        (simulation.cluster.engine_metrics.clone(), simulation.cluster.gateway_metrics.clone());
+    let count_work = || (engine_metrics.loaded_inputs.get(), gateway_metrics.fetches.get());
+    let (initial_work, engines) = (count_work(), simulation.cluster.list_nodes(Role::Engine));
+    simulation.writers.is_generating = true;
+    for engine in engines.clone() {
+        simulation.cluster.drain_process(engine);
+        assert!(wait_for_exit(&mut simulation, engine) < 2 * SECOND);
+        // This exceeds the absence of a crashed engine.
+        simulation.run_for(10 * SECOND);
+        simulation.cluster.start_process(engine).unwrap();
+        while !can_replace_peer(&mut simulation, engine) {
+            assert!(engines.clone().all(|other| other == engine || can_replace_peer(&mut simulation, other)));
+            simulation.run_for(SECOND / 10);
+        }
+        let count_standbys = |node| simulation.cluster.get_status(node)["standby_count"].as_i64().unwrap();
+        assert_eq!(engines.clone().map(count_standbys).sum::<i64>(), TEAM_COUNT);
+    }
+    assert_eq!(count_work(), initial_work);
+    simulation.verify_convergence();
+    assert!(simulation.tabs.iter().all(|tab| tab.statistics.delay_max < SECOND / 2));
+}
+
+#[test]
+fn remove_engines_at_once_or_in_turn_without_a_delay() {
+    for (first_count, total_count) in [(1, 1), (1, 2), (2, 2), (3, 3), (1, 3)] {
+        let mut simulation = start_four_engines();
+        simulation.writers.is_generating = true;
+        for count in first_count..=total_count {
+            let duration = drain_engines(&mut simulation, count);
+            assert!(duration < 3 * SECOND, "the drain of {count} engines has timed out");
+        }
+        simulation.run_for(40 * SECOND);
+        let engines = simulation.cluster.list_nodes(Role::Engine).skip(total_count);
+        let count_standbys = |node| simulation.cluster.get_status(node)["standby_count"].as_i64().unwrap();
+        assert_eq!(engines.map(count_standbys).sum::<i64>(), if total_count < 3 { TEAM_COUNT } else { 0 });
+        heal_faults(&mut simulation);
+        simulation.verify_convergence();
+        let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
+        assert!(delay < SECOND / 2, "{first_count} of {total_count} at once: {delay:?}");
+    }
+}
+
+#[test]
+fn exit_at_once_if_all_engines_are_terminated() {
+    assert!(drain_engines(&mut start_four_engines(), 4) < SECOND);
 }
 
 #[test]

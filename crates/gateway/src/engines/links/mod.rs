@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, LinkStatus, MemberState, RECONNECT_DELAY};
+use livejoin_cluster::{Environment, LinkId, LinkStatus, RECONNECT_DELAY};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::timing::{
@@ -455,8 +455,8 @@ impl LinkSet {
         let members = self.selector.get_members();
         let first_index = self.seed as usize % members.len().max(1);
         let untried_addresses = (members[first_index..].iter().chain(&members[..first_index]))
-            .filter(|member| member.state != MemberState::Draining)
             .map(|member| &member.address)
+            .filter(|address| !self.selector.is_draining(address))
             .filter(|address| !is_linked(address) && self.selector.get_health(address) == Health::Healthy);
         addresses.extend(untried_addresses.take(LINK_COUNT_MIN.saturating_sub(self.count_working_links())).cloned());
         for address in addresses {

@@ -4,12 +4,13 @@
 //! to the placement's first choice. If that engine reports that it cannot serve the partition, or a whole table of the
 //! view's query, the view goes to any working engine that can, even one that the member list lacks.
 //! A route leaves a working replica only for a first choice that is as healthy, and [stable](super::stability).
+//! A draining engine keeps its placement, and only the views that no other engine can serve yet.
 //! The views of a hot partition are [spread](super::spread) over more engines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Member, MemberState, Placement};
+use livejoin_cluster::{Member, Placement};
 use livejoin_data::PartitionId;
 use livejoin_protocol::Address;
 use livejoin_protocol::view::{Availability, AvailabilityReport};
@@ -53,6 +54,8 @@ pub struct EngineSelector {
     /// That of the gateway.
     zone: String,
     placement: Placement,
+    /// Includes the engines that have exited, until they return or lose their placement.
+    draining_engines: BTreeSet<Address>,
     /// When to forget each engine that has left the member list.
     departures: BTreeMap<Address, Instant>,
     /// The engines that are not `Healthy`, each with the time of its last failure.
@@ -88,12 +91,21 @@ impl EngineSelector {
         self.invalidate_routes();
     }
 
+    pub fn set_draining_engines(&mut self, addresses: BTreeSet<Address>) {
+        self.draining_engines = addresses;
+        self.invalidate_routes();
+    }
+
     pub fn get_health(&self, address: &Address) -> Health {
         self.failures.get(address).map_or(Health::Healthy, |&(health, _)| health)
     }
 
     pub fn is_draining(&self, address: &Address) -> bool {
-        self.get_members().iter().any(|member| member.state == MemberState::Draining && member.address == *address)
+        self.draining_engines.contains(address)
+    }
+
+    pub fn is_down(&self, address: &Address) -> bool {
+        self.get_health(address) == Health::Down
     }
 
     pub fn is_busy(&self, address: &Address) -> bool {
@@ -195,7 +207,7 @@ impl EngineSelector {
         let serving_engine = engines.extract_if(.., |engine| Some(&engine.address) == route).next();
         let get_rank = |engine: &&Member| {
             let shared_domains = serving_engine.map(|it| (it.zone == engine.zone, it.machine == engine.machine));
-            (self.get_health(&engine.address) == Health::Down, shared_domains)
+            (self.is_down(&engine.address) || self.is_draining(&engine.address), shared_domains)
         };
         engines.into_iter().min_by_key(get_rank).map(|engine| engine.address.clone())
     }
@@ -206,15 +218,15 @@ impl EngineSelector {
 
     fn rank_replicas(&self, partition: PartitionId) -> Vec<&Member> {
         let mut replicas = Vec::from_iter(self.placement.get_replicas(partition));
-        replicas.sort_by_key(|replica| replica.zone != self.zone);
+        replicas.sort_by_key(|replica| (self.is_draining(&replica.address), replica.zone != self.zone));
         replicas
     }
 
     /// Returns a healthy replica other than `excluded`, which is not draining and is current for the view.
     pub fn find_alternative(&self, view: &ViewSpec, excluded: &Address) -> Option<&Address> {
-        let replicas = self.placement.get_replicas(view.partition).filter(|it| it.state != MemberState::Draining);
-        replicas.map(|member| &member.address).find(|&address| {
+        self.placement.get_replicas(view.partition).map(|member| &member.address).find(|&address| {
             address != excluded
+                && !self.is_draining(address)
                 && self.get_health(address) == Health::Healthy
                 && self.get_availability(address, view) == Availability::Current
         })
@@ -223,7 +235,7 @@ impl EngineSelector {
     /// Returns the partitions that working engines should load, whether or not they own them.
     pub fn list_leases(&self) -> Vec<(PartitionId, Address)> {
         let mut leases = self.spreads.list_leases(&self.placement);
-        leases.retain(|(_, address)| self.get_health(address) < Health::Lagging);
+        leases.retain(|(_, address)| self.get_health(address) < Health::Lagging && !self.is_draining(address));
         leases
     }
 
@@ -263,6 +275,7 @@ impl EngineSelector {
         let engines = self.spreads.rank_engines(&self.placement, key.partition, key.bucket?);
         let can_serve = |address: &&Address| {
             self.get_health(address) == Health::Healthy
+                && !self.is_draining(address)
                 && self
                     .reports
                     .get(*address)
@@ -283,8 +296,8 @@ impl EngineSelector {
         let replicas = replicas.iter().map(|replica| &replica.address);
         // Engines that are all overloaded lag in turns, and each move would add to their work.
         let get_rank = |&(index, address): &(usize, &Address)| {
-            let is_busy = index > 0 && self.is_busy(address);
-            self.get_health(address).max(if is_busy { Health::Lagging } else { Health::Healthy })
+            let is_avoided = index > 0 && (self.is_busy(address) || self.is_draining(address));
+            self.get_health(address).max(if is_avoided { Health::Lagging } else { Health::Healthy })
         };
         let preferred = replicas.clone().enumerate().min_by_key(get_rank).map(|(_, address)| address);
         let health = preferred.map_or(Health::Down, |address| self.get_health(address));
@@ -301,8 +314,8 @@ impl EngineSelector {
             };
             return previous.filter(should_stay).or(preferred).cloned();
         }
-        let substitute =
-            previous.or_else(|| replicas.chain(self.reports.keys()).find(|it| can_serve(it, Availability::Current)));
+        let substitutes = replicas.chain(self.reports.keys()).filter(|it| can_serve(it, Availability::Current));
+        let substitute = previous.into_iter().chain(substitutes).min_by_key(|it| self.is_draining(it));
         // When links return after an outage, the one to an engine that has the partition may be next.
         substitute.or(preferred.filter(|_| !matches!(health, Health::Recovering | Health::Down))).cloned()
     }
@@ -328,6 +341,7 @@ fn find_availability(report: Option<&AvailabilityReport>, key: RouteKey) -> Avai
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use livejoin_cluster::MemberState;
 
     use super::*;
 
