@@ -539,11 +539,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TOOL9 | fixed | [a first `mutate` without a gateway never settled](TOOL9-mutate-without-gateway.md) |
 | TOOL10 | fixed | [the limit on guarded elements caused a request loop](TOOL10-guard-limit-loop.md) |
 | TOOL11 | fixed | [a missing `--app` directory prevented a writer's restart](TOOL11-unused-directory-prevents-start.md) |
-| TOOL12 | **open** | [no deploy is accepted for a required `bytea` column of `0a24ba4`](TOOL12-required-bytea-after-upgrade.md) |
-| TOOL13 | **open** | [a rolled-back node keeps leaving the member list after a restore](TOOL13-gossip-version-after-restore.md) |
-| TOOL14 | **open** | [`livejoin up` never deploys an edit from before its first start after an upgrade](TOOL14-up-misses-an-edit.md) |
+| TOOL12 | fixed | [no deploy is accepted for a required `bytea` column of `0a24ba4`](TOOL12-required-bytea-after-upgrade.md) |
+| TOOL13 | fixed | [a rolled-back node keeps leaving the member list after a restore](TOOL13-gossip-version-after-restore.md) |
+| TOOL14 | fixed | [`livejoin up` never deploys an edit from before its first start after an upgrade](TOOL14-up-misses-an-edit.md) |
 | TOOL15 | fixed | [a rewind on the highest timeline aborted the primaries](TOOL15-highest-timeline.md) |
-| TOOL16 | **open** | [two declared orders over a `FULL JOIN` are refused](TOOL16-declared-orders-over-full-join.md) |
+| TOOL16 | fixed | [two declared orders over a `FULL JOIN` are refused](TOOL16-declared-orders-over-full-join.md) |
 | TOOL17 | fixed | [two refusals named the wrong cause](TOOL17-refusals-name-the-wrong-cause.md) |
 | TOOL18 | fixed | [the generated type of a large float in built `jsonb` was wrong](TOOL18-large-float-in-jsonb.md) |
 | TOOL19 | **open** | [`livejoin status` has no notice of a deploy that waits for a transaction](TOOL19-no-notice-of-a-waiting-deploy.md) |
@@ -569,7 +569,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T201 | fixed | [a source built on an interrupted restore](T201-source-on-interrupted-restore.md) |
 | T202 | fixed | [a reload completed a deploy that had to fail](T202-reload-adopts-failing-deploy.md) |
 | T203 | **open** | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
-| T305 | **open** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
+| T305 | **partly fixed** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
 | J1 | fixed | [a live update could wait for memory for ever](J1-updates-wait-for-memory.md) |
 | J2 | fixed | [a node never closed the link of a silent peer](J2-silent-peers.md) |
 | J3 | fixed | [a drain waited for standbys that their target refused](J3-drain-waits-for-refused-standby.md) |
@@ -578,6 +578,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U13 | limit | [a client that does not know `outcome_unknown` gets `rewound`](U13-old-client-gets-rewound.md) |
 | U18 | fixed | [a copy reset the subscriptions of its table](U18-copy-resets-subscriptions.md) |
 | U20 | fixed | [a change of claims was reported as `expired`](U20-expired-after-claim-change.md) |
+| U22 | fixed, with a limit | [an accepted deploy ended subscriptions](U22-accepted-deploy-ends-subscriptions.md) |
 | U27 | fixed | [a revoked user passed an outdated policy](U27-outdated-policy.md) |
 | U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
 | U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md) |

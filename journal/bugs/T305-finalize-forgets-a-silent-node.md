@@ -6,6 +6,12 @@
 
 **Cause.** Only running nodes remember a failure, and a rolling upgrade restarts all of them.
 
-**State.** Open. The failures would have to be stored. The guide says to compare `livejoin status --all` with the list of nodes.
+**Fix.** A starting node copies the failed nodes from the report of the log server that has run longest. `540a432` has that report too, without the roles, so a new node of any role replaces
+a failure that is inherited from it.
 
-**Test.** The expected failure `remember_a_failed_node_across_a_restart_of_all_others` among the operations tests.
+**Remaining.** If all other nodes are down at the same time, none remembers. The log servers would have to store the members, and agree on the departures that one of them has missed.
+The guide says to compare `livejoin status --all` with the list of nodes.
+
+**Tests.** `refuse_to_finalize_after_a_rolling_upgrade_beside_a_failed_node` among the operations tests. The expected failure `remember_a_failed_node_across_a_restart_of_all_others` shows the remainder.
+
+**Cost.** One sync and one report per start of a node. A rolling restart no longer clears a failed node from `livejoin status`.

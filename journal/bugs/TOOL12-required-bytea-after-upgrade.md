@@ -6,6 +6,10 @@
 
 **Cause.** `0a24ba4` did not store such columns. `merge_columns` takes one for an added column, which can be neither `NOT NULL` nor have a default.
 
-**State.** Open. The changelog now says to make the column nullable, or to remove it.
+**Fix.** A column that the log's schema lists as unsupported stays so while it is `NOT NULL` or has a default. The deploy succeeds with a warning, and a query that names the column
+is refused with the way to store it. Storing it would give NULL in the existing rows, against its declaration.
 
-**Test.** The expected failure `deploy_a_required_bytea_column_with_a_default_after_an_upgrade` in `crates/sql`.
+**Test.** `deploy_a_required_column_that_an_earlier_release_has_omitted` in `crates/sql`. It replaces an expected failure whose previous schema lacked the column altogether, which
+is an added column and must be refused.
+
+**Cost.** None.

@@ -6,7 +6,9 @@
 
 **Cause.** `0a24ba4` kept no record of the deployed files. `run_up` records the present ones, as if they had been deployed.
 
-**State.** Open. No fix has been attempted. Deploying at the second start would also deploy unedited files, which ends the way back to `0a24ba4`. `livejoin deploy` or a
-further edit deploys them.
+**Fix.** Without a record, `up` asks the active writer for the checksum that `0a24ba4` stored of its directory, or else for that of the queries, and deploys only if its files differ.
+So unedited files still keep the way back to `0a24ba4`, and do not undo a `livejoin deploy`.
 
-**Test.** The expected failure `deploy_an_edit_at_the_second_start_of_up_after_an_upgrade` among the PostgreSQL tests.
+**Test.** `deploy_an_edit_at_the_second_start_of_up_after_an_upgrade` among the PostgreSQL tests, and `match_the_directory_checksum_of_an_earlier_release` in `crates/sql`.
+
+**Cost.** None. A data directory in which `540a432` has already recorded the edit still needs `livejoin deploy`.

@@ -7,6 +7,11 @@
 **Cause.** `plan_prototypes` plans each order field alone and all of them together, and engines store the indexes and columns of those plans. Over a `FULL JOIN`, the plan
 of a subset needs a layout that none of them has.
 
-**State.** Open. No fix has been attempted. The other half of this report, the refused alias of `jsonb_array_elements`, is fixed.
+The plan that sorts was meant to need no index. But the limit also moves into each branch of the join's union, where the order has other variables, so those branches still read an index.
 
-**Test.** The expected failure `serve_two_declared_orders_over_a_full_join` in `crates/dataflow`.
+**Fix.** A shape's last candidate reads no index for any such limit. Its inputs are deployed only for a query whose sorting plans need different indexes, and shapes that were served keep
+their candidates. The other half of this report, the refused alias of `jsonb_array_elements`, was fixed earlier.
+
+**Tests.** `serve_two_declared_orders_over_a_full_join` in `crates/dataflow`. `serve_every_declared_order_over_outer_joins_and_unions` compares 1,575 shapes with the same queries as plain SQL.
+
+**Cost.** Such a query can have one more index per table.

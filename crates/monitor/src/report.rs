@@ -30,7 +30,9 @@ pub struct NodeReport {
     pub(crate) cluster_version: Option<ProtocolVersion>,
     pub(crate) zone: String,
     /// The nodes for which this one has `NodeStarts::has_failed`.
-    pub(crate) failed_nodes: Vec<String>,
+    pub failed_nodes: Vec<String>,
+    /// By name. `540a432` does not report them.
+    pub failed_node_roles: BTreeMap<String, String>,
     pub(crate) is_ready: bool,
     pub(crate) is_draining: bool,
     pub(crate) status: RoleStatus,

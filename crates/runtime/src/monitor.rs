@@ -119,7 +119,7 @@ impl Worker {
         let mut connections = HashMap::<SocketAddr, Connection>::new();
         let mut requested_at = Instant::now();
         while requested_at.elapsed() < IDLE_TIMEOUT {
-            let MemberList { live_nodes: members, starts } = self.members.list_members().await?;
+            let MemberList { live_nodes: members, starts, .. } = self.members.list_members().await?;
             let started_at = Instant::now();
             let interval = ROUND_INTERVAL_MIN.max(ROUND_INTERVAL_PER_NODE * members.len() as u32);
             let requests =

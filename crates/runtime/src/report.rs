@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::membership::MemberList;
 use crate::monitor::MemberSource;
 use crate::transport::Connection;
 use crate::{NodeOptions, NodeStoppedError, RemoteHandle};
@@ -61,7 +62,8 @@ impl<N: Node + 'static> Reporter<N> {
             let (mut report, metrics) = (self.describe_node().await?, self.encode_metrics());
             report["metrics"] =
                 metrics.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect::<String>().into();
-            let starts = self.members.list_members().await?.starts;
+            let MemberList { starts, failed_node_roles, .. } = self.members.list_members().await?;
+            report["failed_node_roles"] = json!(failed_node_roles);
             report["failed_nodes"] = starts.into_iter().filter(|(_, it)| it.has_failed).map(|(name, _)| name).collect();
             let payload = report.to_string();
             connection.write_all(&[&u32::try_from(payload.len())?.to_le_bytes(), payload.as_bytes()].concat()).await?;

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use livejoin_data::{Schema, TableId};
 use livejoin_progress::{PositionGaps, ProtocolRange};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
 use crate::collation_names::define_system_collations;
@@ -17,8 +18,8 @@ use crate::query_file::{QueryText, split_queries};
 use crate::row_security::{find_row_security_problem, list_unrestricted_queries, remove_replaced_policies};
 use crate::schema_file::{SchemaFile, build_schema};
 use crate::source::{
-    ApplicationSource, CONFIG_FILE_NAME, Partitioning, QUERIES_FILE_NAME, SCHEMA_FILE_NAME, parse_config,
-    strip_byte_order_mark,
+    ApplicationSource, CONFIG_FILE_NAME, FileChecksums, Partitioning, QUERIES_FILE_NAME, SCHEMA_FILE_NAME,
+    parse_config, strip_byte_order_mark,
 };
 use crate::time_zones::add_library_zones;
 use crate::type_name::collect_enum_types;
@@ -144,7 +145,7 @@ impl Application {
         let mut file = SchemaFile::parse(schema_sql, &previous_schema).map_err(attach_schema)?;
         let partitioning = parse_partitioning(config_toml, &file)
             .map_err(|error| error.attach_source(CONFIG_FILE_NAME, config_toml))?;
-        file.separate_unsupported(partitioning.column.as_deref());
+        file.separate_unsupported(partitioning.column.as_deref(), &previous_schema);
         let mut schema = build_schema(&file, &partitioning, &previous_schema).map_err(attach_schema)?;
         schema.definitions = Arc::new(file.build_definitions(source.parse_subscriber()?).map_err(attach_schema)?);
         remove_replaced_policies(source, &mut schema)?;
@@ -273,6 +274,13 @@ impl Application {
         (strip_byte_order_mark(&directory.queries_sql) != self.queries_sql).then_some(
             "--app has other queries than the log, whose queries stay in use; `livejoin deploy` replaces them",
         )
+    }
+
+    pub fn compute_file_checksums(&self) -> FileChecksums {
+        FileChecksums {
+            directory: self.writer_state.directory_checksum.filter(|checksum| *checksum != 0),
+            queries: xxh3_64(self.queries_sql.as_bytes()),
+        }
     }
 
     pub fn get_queries_sql(&self) -> &str {

@@ -43,9 +43,10 @@ impl Application {
     /// Fails unless this application binds every request that `previous` binds.
     pub fn check_compatibility(&self, previous: &Self) -> Result<(), BreakingChanges> {
         let mut changes = Vec::new();
+        let all_previous_inputs = Vec::from_iter(previous.list_queries().iter().flat_map(|query| list_inputs(query)));
         for previous_query in previous.list_queries() {
             let descriptions = match self.get_query(&previous_query.name) {
-                Ok(query) => describe_changes(previous_query, query),
+                Ok(query) => describe_changes(previous_query, query, &all_previous_inputs),
                 Err(_) => vec!["is removed".to_owned()],
             };
             // A query and its guard can have the same change.
@@ -84,7 +85,8 @@ fn list_inputs(query: &Query) -> Vec<Input<'_>> {
     inputs.collect()
 }
 
-fn describe_changes(previous: &Query, next: &Query) -> Vec<String> {
+/// `all_previous_inputs` are those of all previous queries.
+fn describe_changes(previous: &Query, next: &Query, all_previous_inputs: &[Input<'_>]) -> Vec<String> {
     let (previous_inputs, next_inputs) = (list_inputs(previous), list_inputs(next));
     let mut descriptions = Vec::new();
     // A token may have unused claims, but an unknown parameter is refused.
@@ -101,7 +103,11 @@ fn describe_changes(previous: &Query, next: &Query) -> Vec<String> {
         } else if input.is_required && predecessors.iter().all(|it| !it.is_required) {
             descriptions.push(format!("no longer has a default for {name}"));
         }
-        let mut previous_types = predecessors.iter().map(|it| &it.parameter.data_type);
+        // Tokens already carry a claim that any query reads, with a value of that query's type.
+        let is_new_optional_claim = predecessors.is_empty() && !input.is_required && input.parameter.claim.is_some();
+        let typed_inputs = if is_new_optional_claim { all_previous_inputs } else { &previous_inputs };
+        let typed_inputs = typed_inputs.iter().filter(|it| it.format_name() == name);
+        let mut previous_types = typed_inputs.map(|it| &it.parameter.data_type);
         if let Some(previous_type) = previous_types.clone().next()
             && !previous_types.any(|previous_type| accepts_all_values(next_type, previous_type))
         {
@@ -111,8 +117,16 @@ fn describe_changes(previous: &Query, next: &Query) -> Vec<String> {
             });
         }
     }
+    let previous_names = list_negative_defaults(previous);
+    for name in list_negative_defaults(next).difference(&previous_names) {
+        descriptions.push(format!("has a default for parameter \"{name}\" that makes a LIMIT or OFFSET negative"));
+    }
     descriptions.extend(describe_field_changes(previous, next));
     descriptions
+}
+
+fn list_negative_defaults(query: &Query) -> BTreeSet<&str> {
+    [query].into_iter().chain(query.guard.as_deref()).flat_map(Query::list_negative_defaults).collect()
 }
 
 fn describe_field_changes(previous: &Query, next: &Query) -> Vec<String> {

@@ -3,12 +3,16 @@
 //! A default is kept as the JSON that a client would send for it, and is bound by the same code. So an omitted value and an
 //! equal explicit one share a view, and no plan or fingerprint depends on a default.
 
-use livejoin_data::{DataType, escape_reserved_keys};
+use std::collections::{BTreeMap, BTreeSet};
+
+use livejoin_data::{Bump, DataType, Datum, Row, escape_reserved_keys};
 use serde_json::value::{RawValue, to_raw_value};
 use sqlparser::tokenizer::{Location, Token, Whitespace};
 
 use crate::error::{Result, SqlError, abbreviate_text, bail, format_suggestion};
-use crate::query::Query;
+use crate::plan::Operator;
+use crate::query::{Parameter, Query};
+use crate::scalar::ScalarExt;
 use crate::tokens::{get_string_value, is_keyword, tokenize_text};
 
 pub(crate) struct DefaultDeclaration {
@@ -86,6 +90,37 @@ impl Query {
     /// Returns the JSON value that the parameter or claim `name` has if it is omitted, or `None` if it is required.
     pub fn get_default(&self, name: &str) -> Option<&RawValue> {
         self.defaults.get(name).map(|json| serde_json::from_str(json).expect("set_default has stored JSON"))
+    }
+
+    /// Returns the names of the parameters whose defaults make a `LIMIT` or an `OFFSET` negative.
+    pub(crate) fn list_negative_defaults(&self) -> BTreeSet<&str> {
+        let is_optional = |parameter: &Parameter| self.defaults.contains_key(&parameter.name);
+        let optional_parameters = self.parameters.iter().filter(|parameter| is_optional(parameter));
+        let row = self.encode_values(optional_parameters, &Default::default(), &Default::default());
+        let row = row.expect("set_default has encoded them");
+        let variables = self.plan.parameters.iter().zip(&self.parameters).filter(|(_, it)| is_optional(it));
+        let defaults =
+            BTreeMap::from_iter(variables.enumerate().map(|(index, (variable, parameter))| {
+                (*variable, (parameter.name.as_str(), Row::new(&row).get(index)))
+            }));
+        let (mut names, mut nodes) = (BTreeSet::new(), vec![&self.plan.root]);
+        while let Some(node) = nodes.pop() {
+            nodes.extend(node.list_inputs());
+            let bounds = match &node.operator {
+                Operator::TopK { limit, offset, .. } => [limit.as_ref(), offset.as_ref()],
+                Operator::Window { window, .. } => [window.limit.as_ref().map(|limit| &limit.count), None],
+                _ => continue,
+            };
+            for bound in bounds.into_iter().flatten() {
+                let (variables, arena) = (bound.list_variables(), Bump::new());
+                if variables.iter().all(|variable| defaults.contains_key(variable))
+                    && let Ok(Datum::Integer(..0)) = bound.evaluate(&|variable| defaults[variable].1, &arena)
+                {
+                    names.extend(variables.iter().map(|variable| defaults[variable].0));
+                }
+            }
+        }
+        names
     }
 
     pub(crate) fn add_default(&mut self, declaration: &DefaultDeclaration) -> Result<()> {

@@ -61,7 +61,7 @@ pub use routing::{RequiredRoutings, withdraw_routings};
 pub use row_security::{find_row_security_problem, list_unrestricted_queries, remove_replaced_policies};
 pub use schema_file::check_stream_count;
 pub use shapes::{FilterField, Shapes};
-pub use source::ApplicationSource;
+pub use source::{ApplicationSource, FileChecksums};
 pub use time_bounds::{TimeBound, TimeComparison};
 pub use time_zones::ZoneReferences;
 pub use upstream_text::UpstreamStatement;

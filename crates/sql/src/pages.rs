@@ -31,6 +31,7 @@ impl Node {
     /// Any other node has none.
     pub fn list_paged_scans(&self, plan: &Plan) -> Vec<PagedScan<'_>> {
         let (input, order, needs_ties) = match &self.operator {
+            Operator::TopK { is_implied: true, .. } if !plan.are_implied_orders_indexed => return Vec::new(),
             Operator::TopK { input, order, limit: Some(_), .. } => (input, order, false),
             Operator::Window { input, window } if window.limit.is_some() && window.partition.is_empty() => {
                 (input, &window.order, true)

@@ -51,6 +51,8 @@ pub struct Plan {
     pub order: Option<Vec<SortKey>>,
     /// Whether a page may read an index in `order`. Otherwise it sorts all its rows.
     pub is_order_indexed: bool,
+    /// The same for each implied `TopK`, whose order has other variables if it is below a union.
+    pub are_implied_orders_indexed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -8,6 +8,7 @@ use livejoin_data::{Definitions, Subscriber};
 use serde::Deserialize;
 use sqlparser::tokenizer::Location;
 use toml::Spanned;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::error::{CompileError, Result, SqlError, bail};
 use crate::names::list_identifier_pairs;
@@ -30,7 +31,28 @@ pub struct ApplicationSource {
     pub config_toml: Option<String>,
 }
 
+/// What a log knows about the files of its application.
+#[derive(Clone, Copy, Debug, serde::Serialize, Deserialize)]
+pub struct FileChecksums {
+    /// Of the files that a writer of `0a24ba4` has last deployed from its `--app`.
+    pub(crate) directory: Option<u64>,
+    pub(crate) queries: u64,
+}
+
 impl ApplicationSource {
+    /// Returns whether these files are the ones of `checksums`. Without a checksum of the directory, only the queries count.
+    pub fn matches_checksums(&self, checksums: FileChecksums) -> bool {
+        let Some(directory_checksum) = checksums.directory else {
+            return xxh3_64(strip_byte_order_mark(&self.queries_sql).as_bytes()) == checksums.queries;
+        };
+        let mut hasher = Xxh3::new();
+        for text in [&self.schema_sql, &self.queries_sql, self.config_toml.as_deref().unwrap_or_default()] {
+            hasher.update(&(text.len() as u64).to_le_bytes());
+            hasher.update(text.as_bytes());
+        }
+        hasher.digest() == directory_checksum
+    }
+
     /// Reads `schema.sql`, `queries.sql` or `queries/**/*.sql`, and the optional `livejoin.toml`. An error names the file's path.
     pub fn read_directory(directory: &Path) -> io::Result<Self> {
         Ok(Self { schema_sql: read_file(directory, SCHEMA_FILE_NAME)?, ..Self::read_with_optional_schema(directory)? })

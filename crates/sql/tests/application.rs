@@ -865,18 +865,75 @@ fn share_a_view_between_tokens_that_agree_on_the_claims_of_its_policies() {
 
 /// `0a24ba4` stored no `bytea` column of `schema.sql`, so the first deploy after an upgrade adds it.
 #[test]
-#[should_panic(expected = "TOOL12: a required bytea column that an earlier release omitted cannot be deployed")]
-fn deploy_a_required_bytea_column_with_a_default_after_an_upgrade() {
-    let query = "-- name: items\nSELECT id FROM items;";
-    let previous = compile_files("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)", query, None).unwrap();
-    let deploy_column = |constraints: &str| {
-        let schema = format!("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, digest bytea {constraints})");
-        compile_files(&schema, query, Some(&previous)).err()
+fn deploy_a_required_column_that_an_earlier_release_has_omitted() {
+    let compile_columns = |columns: &str, selection: &str, previous: Option<&Application>| {
+        let schema = format!("CREATE TABLE items (id bigint PRIMARY KEY, {columns}, team_id bigint)");
+        compile_files(&schema, &format!("-- name: items\nSELECT {selection};"), previous)
     };
-    assert!(deploy_column("").is_none());
-    let error = deploy_column("NOT NULL DEFAULT ''");
-    assert!(
-        error.is_none(),
-        "TOOL12: a required bytea column that an earlier release omitted cannot be deployed: {error:?}"
-    );
+    // As `bytea` in `0a24ba4`, these types are not supported.
+    let previous = compile_columns("digest tsvector NOT NULL, area box", "id FROM items", None).unwrap();
+    for constraints in ["NOT NULL", "NOT NULL DEFAULT ''", "DEFAULT ''"] {
+        let columns = format!("digest bytea {constraints}, area box");
+        let next = compile_columns(&columns, "d FROM items AS renamed (a, b, c, d)", Some(&previous)).unwrap();
+        assert_eq!(next.get_query("items").unwrap().columns[0].data_type.to_string(), "bigint");
+        let error = compile_columns(&columns, "digest FROM items", Some(&next)).unwrap_err();
+        assert!(error.message.contains("the stored rows lack it"), "{error}");
+        compile_columns("digest bytea, area box", "digest FROM items", Some(&next)).unwrap();
+    }
+    assert!(compile_columns("other bytea NOT NULL", "id FROM items", Some(&previous)).is_err());
+}
+
+#[test]
+fn report_a_default_or_an_optional_claim_that_would_end_subscriptions() {
+    let find_change = |query: &str| {
+        let compile_query = |query| {
+            let queries =
+                format!("-- name: items\n{query};\n-- name: own\nSELECT id FROM items WHERE title = :jwt_org;");
+            compile_files("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, title text)", &queries, None)
+        };
+        let result = compile_query(query).unwrap().check_compatibility(&compile_query("SELECT id FROM items").unwrap());
+        result.err().map(|changes| changes.to_string()).unwrap_or_default()
+    };
+    for (default, clause, is_negative) in [
+        ("-1", "LIMIT :n", true),
+        ("'-1'", "OFFSET :n", true),
+        ("0", "LIMIT 5 OFFSET (:n - 1) * 5", true),
+        ("1", "LIMIT 5 OFFSET (:n - 1) * 5", false),
+        ("-1", "LIMIT NULLIF(:n, -1)", false),
+        ("NULL", "LIMIT :n", false),
+    ] {
+        let change = find_change(&format!("-- default: :n = {default}\nSELECT id FROM items ORDER BY id {clause}"));
+        assert_eq!(
+            change.ends_with("makes a LIMIT or OFFSET negative"),
+            is_negative,
+            "{default} in {clause}: {change}"
+        );
+        assert_eq!(change.is_empty(), !is_negative, "{default} in {clause}: {change}");
+    }
+    let add_claim = |column, claim| {
+        find_change(&format!("-- default: :{claim} = NULL\nSELECT id FROM items WHERE id = 1 OR {column} = :{claim}"))
+    };
+    assert_eq!([add_claim("title", "jwt_org"), add_claim("team_id", "jwt_team")], ["", ""]);
+    assert!(add_claim("team_id", "jwt_org").ends_with("changes the type of claim \"org\" from text to bigint"));
+}
+
+#[test]
+fn match_the_directory_checksum_of_an_earlier_release() {
+    let directory = ApplicationSource {
+        schema_sql: "CREATE TABLE items (id bigint PRIMARY KEY);".into(),
+        queries_sql: "-- name: items\nSELECT id FROM items;".into(),
+        config_toml: None,
+    };
+    let edited_queries = ApplicationSource { queries_sql: "-- name: items\nSELECT 1;".into(), ..directory.clone() };
+    let edited_schema =
+        ApplicationSource { schema_sql: directory.schema_sql.replace("bigint", "int"), ..directory.clone() };
+    let mut application = Application::compile(&edited_queries, None).unwrap();
+    let list_matches = |application: &Application| {
+        [&directory, &edited_queries, &edited_schema]
+            .map(|it| it.matches_checksums(application.compute_file_checksums()))
+    };
+    assert_eq!(list_matches(&application), [false, true, false]);
+    // `0a24ba4` has stored this for `directory`. A later deploy through the API has kept it.
+    application.writer_state.directory_checksum = Some(441_517_303_906_367_373);
+    assert_eq!(list_matches(&application), [true, false, false]);
 }

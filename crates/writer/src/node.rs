@@ -262,6 +262,7 @@ impl WriterNode {
             "row_counts": row_counts,
             "refused_queries": Vec::from_iter(refused_queries.map(|query| &query.name)),
             "incomplete_routings": Vec::from_iter(incomplete_routings),
+            "file_checksums": self.replica.get_application().map(|application| application.compute_file_checksums()),
             "row_store_bytes": store.count_allocated_bytes(),
         })
     }

@@ -62,7 +62,6 @@ fn maintain_more_shapes_than_the_cache_retains() {
 }
 
 #[test]
-#[should_panic(expected = "TOOL16: no deployed index serves two declared orders over a FULL JOIN")]
 fn serve_two_declared_orders_over_a_full_join() {
     let sql = "-- order: priority = i.priority
         -- order: title = i.title
@@ -73,4 +72,64 @@ fn serve_two_declared_orders_over_a_full_join() {
     project.open_view_with_json(r#"{"project_id": 1, "order": [{"priority": "desc"}]}"#);
     let view = project.try_open_view(r#"{"project_id": 1, "order": [{"priority": "desc"}, {"title": "asc"}]}"#);
     assert!(view.is_ok(), "TOOL16: no deployed index serves two declared orders over a FULL JOIN: {view:?}");
+}
+
+/// Returns each order by one or two of `names`, and those by three that start with the first.
+fn list_orders(names: &[&'static str]) -> Vec<Vec<(&'static str, &'static str)>> {
+    let mut orders = vec![Vec::new()];
+    for length in 0..3 {
+        for order in orders.clone().into_iter().filter(|order: &Vec<(&str, &str)>| order.len() == length) {
+            let unused_names = names.iter().filter(|name| order.iter().all(|(used_name, _)| used_name != *name));
+            let keys = unused_names.flat_map(|name| [(*name, "asc"), (*name, "desc")]);
+            orders
+                .extend(keys.filter(|_| length < 2 || order[0].0 == names[0]).map(|key| [&order[..], &[key]].concat()));
+        }
+    }
+    orders
+}
+
+#[test]
+fn serve_every_declared_order_over_outer_joins_and_unions() {
+    let sources = [
+        "issues i FULL JOIN comments c ON c.issue_id = i.id",
+        "issues i LEFT JOIN comments c ON c.issue_id = i.id",
+        "issues i JOIN comments c ON c.issue_id = i.id",
+        "comments c RIGHT JOIN issues i ON c.issue_id = i.id",
+        "(SELECT * FROM issues WHERE priority < 2 UNION ALL SELECT * FROM issues WHERE priority > 2) i
+         LEFT JOIN comments c ON c.issue_id = i.id",
+    ];
+    let fields = [("priority", "i.priority"), ("title", "i.title"), ("team", "c.team_id"), ("comment", "c.id")];
+    let filters = [
+        ("{}", "true"),
+        (r#"{"status": {"eq": "done"}}"#, "i.status = 'done'"),
+        (r#"{"team": {"eq": 1}}"#, "c.team_id + 0 = 1"),
+    ];
+    let declarations = String::from_iter(fields.map(|(name, column)| format!("-- order: {name} = {column}\n")));
+    for source in sources {
+        let format_query = |filter: &str, order: &str| {
+            format!("SELECT i.id FROM {source} WHERE i.project_id = 1 AND {filter} ORDER BY {order} i.id LIMIT 5")
+        };
+        let query = format_query(":filter", ":order,");
+        let sql = format!("-- filter: status = i.status\n-- filter: team = c.team_id\n{declarations}{query}");
+        let mut project = Project::new(&sql, 40);
+        for (order, (filter_json, filter_sql)) in
+            list_orders(&fields.map(|(name, _)| name)).iter().flat_map(|order| filters.map(|it| (order, it)))
+        {
+            let keys = Vec::from_iter(order.iter().map(|(name, direction)| format!(r#"{{"{name}": "{direction}"}}"#)));
+            let params = format!(r#"{{"filter": {filter_json}, "order": [{}]}}"#, keys.join(","));
+            let view = project.try_open_view(&params).unwrap_or_else(|error| panic!("{source}: {params}: {error}"));
+            project.run();
+            let find_column = |name| fields.iter().find(|field| field.0 == name).unwrap().1;
+            let order_sql =
+                String::from_iter(order.iter().map(|(name, direction)| format!("{} {direction},", find_column(*name))));
+            let mut fixed_project = Project::new(&format_query(filter_sql, &order_sql), 40);
+            let fixed_view = fixed_project.open_view(&[]);
+            fixed_project.run();
+            assert_eq!(
+                project.list_first_column(view),
+                fixed_project.list_first_column(fixed_view),
+                "{source}: {params}"
+            );
+        }
+    }
 }

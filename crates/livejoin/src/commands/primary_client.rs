@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use livejoin_monitor::{NodeState, Snapshot};
 use livejoin_progress::{ProtocolVersion, Version};
+use livejoin_sql::FileChecksums;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -88,6 +89,12 @@ impl ActivePrimary {
         let request = self.create_post("admin/finalize-upgrade", &Value::Null);
         let response = request.send().await.context("the outcome is unknown; repeating the command is safe")?;
         Ok(read_answer::<UpgradeAnswer>(response).await?.cluster_version)
+    }
+
+    pub async fn fetch_file_checksums(&self) -> anyhow::Result<FileChecksums> {
+        let request = self.client.get(format!("{}/v1/node", self.url)).bearer_auth(&self.admin_token);
+        let mut node: Value = request.timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?.json().await?;
+        serde_json::from_value(node["status"]["file_checksums"].take()).context("the writer has no application")
     }
 
     /// Waits until every ready gateway has reached `version`.

@@ -29,13 +29,18 @@ pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyho
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(options, logging, None)?;
     let supervise_cluster = async {
+        let has_record = options.data_directory.join(APPLICATION_FILE_NAME).exists();
         // A new log gets its first application from a writer, even if this start is interrupted.
-        if !options.data_directory.join(APPLICATION_FILE_NAME).exists() {
+        if !has_record && !has_deployed_files {
             record_files(&options.data_directory, &source)?;
         }
         let primary_urls = cluster.get_manifest().primary_urls.clone();
-        let deploy =
-            async { if is_edit { deploy_edit(&options.data_directory, primary_urls, &source).await } else { Ok(()) } };
+        let deploy = async {
+            if is_edit || (!has_record && has_deployed_files) {
+                deploy_edit(&options.data_directory, primary_urls, &source, has_record).await?;
+            }
+            Ok(())
+        };
         cluster.wait_until_ready(deploy).await?;
         match logging.log_format {
             LogFormat::Text => eprintln!("{}", format_summary(cluster.get_manifest(), &options.data_directory)),
@@ -57,15 +62,20 @@ fn differs_from_record(data_directory: &Path, source: &ApplicationSource) -> boo
 }
 
 /// After a refusal, the cluster keeps running. A breaking change is deployed and logged, since a developer who restarts the
-/// cluster with an edit expects to run that edit.
+/// cluster with an edit expects to run that edit. `0a24ba4` has kept no record, so without `has_record` the log decides whether
+/// `source` is an edit.
 async fn deploy_edit(
     data_directory: &Path,
     primary_urls: Vec<String>,
     source: &ApplicationSource,
+    has_record: bool,
 ) -> anyhow::Result<()> {
     let connection = Connection::open_local(data_directory, primary_urls)?;
     let deploy = async {
         let primary = find_active_primary(&connection).await?;
+        if !has_record && source.matches_checksums(primary.fetch_file_checksums().await?) {
+            return Ok(primary.version);
+        }
         let result = deploy_files(&primary, source, &[], false).await;
         let refusal = result.as_ref().err().and_then(|error| error.downcast_ref::<Refusal>());
         let Some(refusal) = refusal.filter(|it| it.code == BreakingChanges::ERROR_CODE) else { return result };

@@ -1,7 +1,7 @@
 //! A rolling upgrade to the next release, its rollback and its finalization.
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::backup::get_version;
 use crate::cluster::{Cluster, Release, wait_until};
@@ -99,5 +99,29 @@ fn report_an_undecodable_application_without_a_panic() {
         let error = cluster.run_command("engine --name=engine-1").await.unwrap_err();
         assert!(error.contains(ENGINE_ERROR), "{error}");
         assert_eq!(cluster.get_json("primary-0", "/v1/node").await["is_ready"], false);
+    });
+}
+
+#[test]
+fn refuse_to_finalize_after_a_rolling_upgrade_beside_a_failed_node() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        let is_listed = async || cluster.run_command("status --all").await.is_ok_and(|text| text.contains("gateway-0"));
+        wait_until("the other nodes know gateway-0", is_listed).await;
+        cluster.stop_node("gateway-0", Signal::KILL).await;
+        let has_failed = async |cluster: &Cluster, name: &str| {
+            cluster.get_json(name, "/v1/cluster").await["failed_nodes"] == json!(["gateway-0"])
+        };
+        wait_until("gateway-0 has failed", async || has_failed(&cluster, "log-0").await).await;
+        cluster.release = Release::Next;
+        for name in ["engine-0", "log-0", "log-1", "log-2", "primary-0"] {
+            cluster.stop_node(name, Signal::TERM).await;
+            cluster.start_nodes(&[name]).await;
+            wait_until(&format!("{name} knows the failure"), async || has_failed(&cluster, name).await).await;
+        }
+        let error = cluster.run_command("finalize-upgrade").await.unwrap_err();
+        assert!(error.contains("gateway-0"), "{error}");
+        cluster.start_nodes(&["gateway-0"]).await;
+        wait_until("the upgrade is finalized", async || cluster.run_command("finalize-upgrade").await.is_ok()).await;
     });
 }

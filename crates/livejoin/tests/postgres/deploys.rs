@@ -188,3 +188,20 @@ fn deploy_beside_a_table_that_cannot_be_replicated_unless_a_changed_query_reads_
     }
     check_release(&cluster, &database, 2);
 }
+
+#[test]
+fn deploy_an_edit_at_the_second_start_of_up_after_an_upgrade() {
+    const QUERY: &str = "SELECT count(*) AS row_count FROM items";
+    const EDITED_QUERY: &str = "SELECT count(*) + 1 AS row_count FROM items";
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    // `0a24ba4` has kept no record of the deployed files.
+    let record_path = cluster.get_path("state/application.json");
+    cluster.restart(EDITED_QUERY, || std::fs::remove_file(record_path).unwrap());
+    cluster.restart_with_files(|| {});
+    assert_eq!(
+        Recorder::start(&cluster).get_rows(),
+        query_rows(&mut database.server.connect(), EDITED_QUERY),
+        "TOOL14: up never deploys an edit from before its first start after an upgrade"
+    );
+}

@@ -1,12 +1,10 @@
 //! Open bugs of deploys. Each test asserts the correct behavior, and is expected to fail.
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::cluster::{ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_command, create_http_client, write_query};
-use crate::database::{Database, query_rows};
+use crate::cluster::{ADMIN_TOKEN, block_on, create_command, create_http_client, write_query};
 use crate::recorder::Recorder;
 use crate::script::Script;
 
@@ -73,22 +71,5 @@ fn keep_a_query_that_gets_a_subscription_while_its_removal_is_pending() {
     assert_ne!(
         status, 200,
         "T203: a deploy without allow_breaking removes a query that was subscribed during its copy"
-    );
-}
-
-#[test]
-#[should_panic(expected = "TOOL14: up never deploys an edit from before its first start after an upgrade")]
-fn deploy_an_edit_at_the_second_start_of_up_after_an_upgrade() {
-    const EDITED_QUERY: &str = "SELECT count(*) + 1 AS row_count FROM items";
-    let database = Database::start(SCHEMA);
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    // `0a24ba4` has kept no record of the deployed files.
-    let record_path = cluster.get_path("state/application.json");
-    cluster.restart(EDITED_QUERY, || fs::remove_file(record_path).unwrap());
-    cluster.restart_with_files(|| {});
-    assert_eq!(
-        Recorder::start(&cluster).get_rows(),
-        query_rows(&mut database.server.connect(), EDITED_QUERY),
-        "TOOL14: up never deploys an edit from before its first start after an upgrade"
     );
 }

@@ -6,6 +6,7 @@ use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::{Duration, Instant};
 
 use foca::{AccumulatingRuntime, Codec, Foca, NoCustomBroadcast, OwnedNotification, PeriodicParams, Runtime, State};
+use livejoin_cluster::Role;
 use livejoin_protocol::versioning::{ProtocolRange, ProtocolVersion};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -94,6 +95,12 @@ impl Gossip {
         &self.start_history
     }
 
+    pub fn inherit_failures(&mut self, now: Instant, failures: impl IntoIterator<Item = (String, Option<Role>)>) {
+        // The history needs all members first, or it would take one of them for a replacement.
+        self.poll(now);
+        failures.into_iter().for_each(|(name, role)| self.start_history.inherit_failure(name, role, now));
+    }
+
     pub fn get_node_count(&self) -> usize {
         self.swim.num_members() + 1
     }
@@ -126,9 +133,9 @@ impl Gossip {
         self.has_changed = true;
     }
 
-    /// Encodes later gossip at the cluster version `version`, or at a higher one.
-    pub fn raise_version(&mut self, version: ProtocolVersion) {
-        self.codec.raise_version(version);
+    /// Encodes later gossip at `version`, the cluster version of a log server.
+    pub fn set_version(&mut self, version: ProtocolVersion) {
+        self.codec.set_version(version);
         self.announce_version();
     }
 

@@ -90,25 +90,30 @@ pub(super) fn encode_value(value: &impl Serialize, version: ProtocolVersion) -> 
     run_with_version(version, || postcard::to_vec(value)).expect("gossip messages are serializable")
 }
 
-/// Encodes at the highest cluster version that this node has seen, since a datagram has no handshake. Each value starts with
+/// Encodes at the newest cluster version that this node has seen, since a datagram has no handshake. Each value starts with
 /// its version, because foca keeps encoded updates for later datagrams. Clones share their version.
 #[derive(Clone)]
 pub(super) struct GossipCodec {
     range: ProtocolRange,
     version: Rc<Cell<ProtocolVersion>>,
+    /// The highest version that is adopted from a peer.
+    adopted_version_max: Rc<Cell<ProtocolVersion>>,
 }
 
 impl GossipCodec {
     pub fn new(range: ProtocolRange) -> Self {
-        Self { range, version: Rc::new(Cell::new(range.min)) }
+        Self { range, version: Rc::new(Cell::new(range.min)), adopted_version_max: Rc::new(Cell::new(range.max)) }
     }
 
     pub fn get_version(&self) -> ProtocolVersion {
         self.version.get()
     }
 
-    pub fn raise_version(&self, version: ProtocolVersion) {
-        self.version.set(self.get_version().max(version));
+    /// Takes the cluster version of a log server. A restore can lower it. The peers that have yet to learn of that
+    /// must not raise it again, so only a log server then can.
+    pub fn set_version(&self, version: ProtocolVersion) {
+        let is_lowered = version < self.version.replace(version);
+        self.adopted_version_max.set(if is_lowered { version } else { self.adopted_version_max.get().max(version) });
     }
 
     /// Returns a datagram for `destination`, from the header and the encoded `body` of one for another identity.
@@ -131,7 +136,7 @@ impl GossipCodec {
         let (value, remainder) =
             run_with_version(version, || postcard::take_from_bytes(buffer.chunk())).map_err(std::io::Error::other)?;
         buffer.advance(buffer.chunk().len() - remainder.len());
-        self.raise_version(version);
+        self.version.set(self.get_version().max(version.min(self.adopted_version_max.get())));
         Ok(value)
     }
 }

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use livejoin_cluster::Member;
+use livejoin_cluster::{Member, Role};
 use livejoin_monitor::NodeStarts;
 use livejoin_protocol::Address;
 use livejoin_protocol::versioning::{Incompatibility, ProtocolRange, run_with_version};
@@ -21,6 +21,7 @@ use super::gossip::{DATAGRAM_BYTES_MAX, Entry, Gossip};
 use super::identity::{Identity, NodeState, encode_value};
 use super::view::{EngineView, get_sync_interval};
 use crate::NodeOptions;
+use crate::report::request_report;
 use crate::transport::{Authenticator, HandshakeError, Purpose, Session};
 
 const TAG_BYTES: usize = blake3::OUT_LEN;
@@ -29,6 +30,7 @@ const SYNC_MESSAGE_BYTES_MAX: u32 = 16 << 20;
 /// A starting node syncs with this many seeds at once, since one may be paused or have just restarted itself.
 const INITIAL_SEED_COUNT: usize = 3;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+const INHERITANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const UNREACHABLE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The most datagrams that are handled before other tasks run.
 const DATAGRAM_BATCH_COUNT_MAX: usize = 64;
@@ -37,6 +39,7 @@ pub(crate) struct MemberList {
     pub live_nodes: Vec<Identity>,
     /// By name.
     pub starts: BTreeMap<String, NodeStarts>,
+    pub failed_node_roles: BTreeMap<String, Role>,
 }
 
 pub(crate) struct MembershipService {
@@ -70,7 +73,8 @@ impl MembershipService {
             name.clone(),
             NodeStarts { start_unix_time_ms: start_unix_time_us / 1000, restart_count: 0, has_failed: false },
         );
-        MemberList { live_nodes: gossip.list_live_nodes().cloned().collect(), starts }
+        let failed_node_roles = gossip.get_start_history().list_failed_roles();
+        MemberList { live_nodes: gossip.list_live_nodes().cloned().collect(), starts, failed_node_roles }
     }
 
     pub fn list_other_nodes(&self) -> Vec<Identity> {
@@ -157,6 +161,17 @@ impl MembershipService {
         let mut seeds = self.seeds.clone();
         seeds.shuffle(&mut rand::rng());
         self.join_cluster(&mut seeds).await?;
+        let inherit_failures = async {
+            while let Err(error) = self.inherit_failures().await {
+                tracing::debug!("cannot inherit the failed nodes: {error:#}");
+                tokio::time::sleep(INHERITANCE_RETRY_DELAY).await;
+            }
+            Ok(())
+        };
+        Ok(tokio::try_join!(self.repeat_syncs(seeds), inherit_failures)?.0)
+    }
+
+    async fn repeat_syncs(&self, mut seeds: Vec<Address>) -> anyhow::Result<Infallible> {
         let mut was_different = true;
         loop {
             let seed = &seeds[0];
@@ -191,6 +206,22 @@ impl MembershipService {
             tokio::time::sleep(retry_delay).await;
             retry_delay = retry_delay.mul_f64(1.5).min(Duration::from_secs(1));
         }
+    }
+
+    /// Copies the failed nodes from the log server that has run longest, or else from such a member. A rolling restart
+    /// would otherwise forget them.
+    async fn inherit_failures(&self) -> anyhow::Result<()> {
+        let peer =
+            self.list_other_nodes().into_iter().min_by_key(|node| (node.role != Role::Log, node.start_unix_time_us));
+        let address = peer.context("this node has no peer")?.address.to_string();
+        // The peer must know each replacement that this node knows.
+        self.sync_with_seed(&address).await?;
+        let fetch_report = async |mut session: Session| request_report(&mut session.connection).await;
+        let report = self.authenticator.run_exchange(&address, Purpose::Reports, SYNC_TIMEOUT, fetch_report).await?;
+        let find_role = |name| serde_json::from_value(report.failed_node_roles.get(name)?.as_str().into()).ok();
+        let failures = report.failed_nodes.iter().map(|name| (name.clone(), find_role(name)));
+        self.update_gossip(|gossip| gossip.inherit_failures(Instant::now(), failures));
+        Ok(())
     }
 
     /// Returns whether the two lists differed.
@@ -229,7 +260,7 @@ impl MembershipService {
 
     fn adopt_cluster_version(&self, session: &Session) {
         if let Some(version) = session.cluster_version {
-            self.update_gossip(|gossip| gossip.raise_version(version));
+            self.update_gossip(|gossip| gossip.set_version(version));
         }
     }
 }

@@ -195,7 +195,7 @@ fn rejoin_restarted_peers_without_a_seed() {
 fn is_rolled_back_engine_listed(peak_version: ProtocolVersion) -> bool {
     let mut cluster = SimulatedCluster::start_ready(4);
     for cluster_version in [peak_version, PROTOCOL_RANGE.min] {
-        cluster.nodes.iter_mut().for_each(|node| node.gossip.raise_version(cluster_version));
+        cluster.nodes.iter_mut().for_each(|node| node.gossip.set_version(cluster_version));
         cluster.run_for(5);
     }
     let mut node = cluster.build_node(SEED_COUNT, 1 << 51);
@@ -211,7 +211,6 @@ fn is_rolled_back_engine_listed(peak_version: ProtocolVersion) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "TOOL13: gossip keeps a finalized version after the restore of an earlier log")]
 fn list_a_rolled_back_engine_after_a_finalization_and_a_restore() {
     assert!(is_rolled_back_engine_listed(PROTOCOL_RANGE.min));
     assert!(
@@ -295,7 +294,7 @@ fn spread_a_raised_version_without_losing_a_member() {
     let mut cluster = SimulatedCluster::start_ready(10);
     let get_generation = |node: &SimulatedNode| node.gossip.get_identity().generation;
     let generations = Vec::from_iter(cluster.nodes.iter().map(get_generation));
-    cluster.nodes[0].gossip.raise_version(PROTOCOL_RANGE.max);
+    cluster.nodes[0].gossip.set_version(PROTOCOL_RANGE.max);
     cluster.run_until(10, |cluster| {
         let digest = cluster.nodes[0].gossip.compute_digest();
         let mut nodes = cluster.nodes.iter().zip(&generations);

@@ -60,6 +60,7 @@ pub(crate) fn build_plan(
     let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
     let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
     let variables = variables.infos;
-    let plan = Plan { root, variables, parameters, output, order, is_order_indexed: true };
+    let plan =
+        Plan { root, variables, parameters, output, order, is_order_indexed: true, are_implied_orders_indexed: true };
     (plan, partition_value)
 }

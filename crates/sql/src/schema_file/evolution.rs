@@ -6,8 +6,8 @@
 use livejoin_data::{Column, DataType, Schema, Table, TableId, UnsupportedObject};
 
 use super::SchemaFile;
-use super::table::{ColumnDefinition, TableDefinition};
-use crate::error::{Result, bail};
+use super::table::{ColumnDefinition, TableDefinition, UnsupportedColumn};
+use crate::error::{Result, SqlError, bail};
 use crate::source::Partitioning;
 
 /// A writer follows every stream of every table, and a log server lets one reader follow 4,000,000 streams. The remainder
@@ -62,6 +62,32 @@ pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previ
     }
     schema.tables.sort_by_key(|table| table.id);
     Ok(schema)
+}
+
+/// Leaves out each column that `previous` has left out and that cannot be added, as one whose type only this release
+/// supports. Otherwise its unchanged definition would fail every deploy.
+pub(super) fn keep_omitted_columns(table: &mut TableDefinition, previous: &Schema) {
+    let mut index = 0;
+    table.columns.retain(|ColumnDefinition { column, location, .. }| {
+        while table.unsupported_columns.iter().any(|unsupported| unsupported.index == index) {
+            index += 1;
+        }
+        let was_omitted = previous.unsupported.iter().any(|object| {
+            matches!(object, UnsupportedObject::Column { table: table_name, column: column_name, .. }
+                if *table_name == table.name && *column_name == column.name)
+        });
+        let needs_value = !column.is_nullable || column.default.is_some() || column.has_computed_default;
+        let is_omitted = was_omitted && needs_value && !table.primary_key.contains(&column.name);
+        if is_omitted {
+            let message = "the stored rows lack it, because its type was not supported; \
+                           to store it, deploy it without NOT NULL and without a default";
+            let cause = SqlError::new(*location, message);
+            table.unsupported_columns.push(UnsupportedColumn { name: column.name.clone(), index, cause });
+        }
+        index += 1;
+        !is_omitted
+    });
+    table.unsupported_columns.sort_by_key(|column| column.index);
 }
 
 /// Fails if one of them is stored in `previous`, because leaving it out would discard its values.

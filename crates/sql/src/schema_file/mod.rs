@@ -134,7 +134,7 @@ impl SchemaFile {
     }
 
     /// Moves the tables and columns that cannot be stored to `unsupported`.
-    pub fn separate_unsupported(&mut self, partition_column: Option<&str>) {
+    pub fn separate_unsupported(&mut self, partition_column: Option<&str>, previous: &Schema) {
         let parent_names: Vec<_> = self
             .tables
             .iter()
@@ -142,6 +142,7 @@ impl SchemaFile {
             .map(|parts| self.declared_names.resolve_table(parts))
             .collect();
         for mut table in std::mem::take(&mut self.tables) {
+            evolution::keep_omitted_columns(&mut table, previous);
             let unsupported_partition_column =
                 table.unsupported_columns.iter().find(|column| Some(&*column.name) == partition_column);
             let cause = (table.unsupported_cause.take())

@@ -168,11 +168,21 @@ impl Shapes {
         Ok(Plan { is_order_indexed: access.is_paged, ..plan })
     }
 
+    /// The last candidate of every shape. No index of it depends on the shape's order.
+    fn plan_unpaged_shape(&self, shape: &Shape) -> Result<Plan> {
+        Ok(Plan { are_implied_orders_indexed: false, ..self.plan_shape(shape, SORTED_SCAN)? })
+    }
+
     fn plan_prototypes(&self) -> Result<Vec<Plan>> {
         let all_filters = Shape { order: Vec::new(), ..self.template.build_complete_shape() };
         let mut plans = vec![self.plan_shape(&all_filters, PAGED_SCAN)?, self.plan_shape(&all_filters, SORTED_SCAN)?];
-        plans.push(self.plan_shape(&self.template.build_complete_shape(), SORTED_SCAN)?);
-        plans.push(self.plan_shape(&Shape::default(), SORTED_SCAN)?);
+        let complete_shape = self.template.build_complete_shape();
+        let sorted_plans =
+            [self.plan_shape(&complete_shape, SORTED_SCAN)?, self.plan_shape(&Shape::default(), SORTED_SCAN)?];
+        // A limit that has moved into a union or a join needs an index for each combination of order fields.
+        let [complete_orders, default_orders] = sorted_plans.each_ref().map(|plan| list_index_orders(&plan.root, plan));
+        let needs_unpaged_plans = complete_orders != default_orders;
+        plans.extend(sorted_plans);
         for key in (0..self.template.orders.len()).flat_map(|field| [(field, false), (field, true)]) {
             plans.push(self.plan_shape(&Shape { conjuncts: Vec::new(), order: vec![key] }, PAGED_SCAN)?);
         }
@@ -188,6 +198,9 @@ impl Shapes {
                 })
             };
             plans.extend(Vec::from_iter([true, false].into_iter().flat_map(plan).filter(is_contained)));
+        }
+        if needs_unpaged_plans {
+            plans.extend([self.plan_unpaged_shape(&complete_shape)?, self.plan_unpaged_shape(&Shape::default())?]);
         }
         Ok(plans)
     }
@@ -218,9 +231,10 @@ impl Shapes {
     /// Returns the candidate plans of a shape, the best first. Each is planned when it is requested.
     pub fn list_candidates(&self, shape_text: &str) -> impl Iterator<Item = Result<Plan, String>> {
         let shape: Shape = serde_json::from_str(shape_text).expect("append_shape has written JSON");
-        let plan_access =
-            move |shape: &Shape, access| self.plan_shape(shape, access).map_err(|it: SqlError| it.message);
-        self.list_accesses(&shape).into_iter().map(move |access| plan_access(&shape, access))
+        self.list_accesses(&shape).into_iter().map(Some).chain([None]).map(move |access| {
+            let plan = access.map_or_else(|| self.plan_unpaged_shape(&shape), |access| self.plan_shape(&shape, access));
+            plan.map_err(|error: SqlError| error.message)
+        })
     }
 
     /// Appends the shape of the `filter` and `order` of `params` to the parameter `row` of `query`, and then their values.
@@ -246,6 +260,15 @@ impl Shapes {
             query.append_value(row, &format!("filter.{}", field.name), &data_type, json)
         })
     }
+}
+
+/// Returns the alias of each paged scan below `node`, with the names of the variables in its order.
+fn list_index_orders<'a>(node: &'a Node, plan: &'a Plan) -> Vec<(&'a str, Vec<&'a str>)> {
+    let own_orders = node.list_paged_scans(plan).into_iter().map(|paged_scan| {
+        let names = paged_scan.order.iter().map(|(_, key)| plan.variables[key.column.get_index()].name.as_str());
+        (paged_scan.scan.alias.as_str(), names.collect())
+    });
+    own_orders.chain(node.list_inputs().into_iter().flat_map(|input| list_index_orders(input, plan))).collect()
 }
 
 fn is_whole_scan(scan: &Scan) -> bool {
