@@ -20,12 +20,16 @@ class MockNode:
         self.is_ready = True
         self.readiness_check_count = 0
         self.refusal_count = 0
+        self.timeout_count = 0
 
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         self.readiness_check_count += request.path == "/readyz"
         if not self.is_ready and request.path != "/healthz":
             self.refusal_count += request.path != "/readyz"
             return web.Response(status=503)
+        if "times_out" in request.query:
+            self.timeout_count += 1
+            return web.Response(status=int(request.headers.get("Livejoin-Timeout-Status", 503)))
         if request.path == "/v1/admin/deploy":
             await asyncio.sleep(2)
         if request.path != "/v1/live":
@@ -89,6 +93,10 @@ class HaproxyTest(unittest.IsolatedAsyncioTestCase):
         for websocket in websockets:
             await websocket.send_str("echo")
             self.assertEqual(await websocket.receive_str(timeout=TIMEOUT_S), "echo")
+
+    async def test_run_a_query_that_times_out_once(self) -> None:
+        status = (await self.session.post(f"{self.client_url}/v1/query?times_out")).status
+        self.assertEqual((status, sum(node.timeout_count for node in self.gateways)), (503, 1))
 
     async def test_wait_for_a_deploy_beyond_the_default_timeout(self) -> None:
         self.assertEqual((await self.session.post(f"{self.writer_url}/v1/admin/deploy")).status, 200)

@@ -569,6 +569,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T201 | fixed | [a source built on an interrupted restore](T201-source-on-interrupted-restore.md) |
 | T202 | fixed | [a reload completed a deploy that had to fail](T202-reload-adopts-failing-deploy.md) |
 | T203 | **open** | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
+| TOOL26 | fixed | [the documented config map omitted `queries/`](TOOL26-config-map-omits-query-files.md) |
+| T1901 | fixed | [HAProxy ran a query that timed out 11 times](T1901-haproxy-repeats-timeouts.md) |
 | T305 | **partly fixed** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
 | J1 | fixed | [a live update could wait for memory for ever](J1-updates-wait-for-memory.md) |
 | J2 | fixed | [a node never closed the link of a silent peer](J2-silent-peers.md) |

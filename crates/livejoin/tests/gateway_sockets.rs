@@ -331,3 +331,18 @@ async fn accept_an_issuer_and_an_audience_with_commas_only_as_a_whole() {
         assert_eq!(response.status(), expected_status, "issuer {issuer}, audience {audience}");
     }
 }
+
+#[tokio::test]
+async fn give_a_retrying_proxy_another_status_for_a_query_that_times_out() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
+    let timeline = cluster.insert_note(1).await[0].clone();
+    let run_query = async |header_name| {
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+        let request = request.bearer_auth(sign_with_secret()).header(header_name, "504").timeout(TIMEOUT);
+        let body = json!({"query": "notes", "minimum_version": [timeline, 1_u64 << 40]});
+        let response = request.json(&body).send().await.unwrap();
+        (response.status().as_u16(), response.json::<Value>().await.unwrap()["error"]["code"].take())
+    };
+    let outcomes = tokio::join!(run_query("livejoin-timeout-status"), run_query("another-header"));
+    assert_eq!(outcomes, ((504, json!("unavailable")), (503, json!("unavailable"))));
+}

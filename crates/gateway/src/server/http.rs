@@ -41,6 +41,10 @@ pub(super) const HEADER_BYTES_MAX: usize = 64 << 10;
 const NOT_FOUND: &str = "not_found";
 const METHOD_NOT_ALLOWED: &str = "method_not_allowed";
 
+/// A proxy that retries status 503 sets this to `504`. An admitted query that ends as `unavailable` then gets that status,
+/// since another gateway would only repeat its wait or the overloaded engine's work.
+const TIMEOUT_STATUS_HEADER: &str = "livejoin-timeout-status";
+
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 type Response = hyper::Response<Either<Full<Bytes>, EventStreamBody>>;
@@ -149,6 +153,7 @@ async fn run_query(
         .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
     let mut media_ranges = head.headers.get_all(header::ACCEPT).iter().flat_map(|value| value.to_str());
     let is_streaming = media_ranges.any(|text| text.to_ascii_lowercase().contains(EVENT_STREAM_TYPE));
+    let has_timeout_status = head.headers.get(TIMEOUT_STATUS_HEADER).is_some_and(|value| value == "504");
     let (sender, mut outputs) = mpsc::unbounded_channel();
     let query = server.gateway.call(|gateway, environment| {
         let start = if is_streaming { Gateway::start_event_stream } else { Gateway::start_query };
@@ -167,6 +172,11 @@ async fn run_query(
     };
     match termination {
         Termination::Answered(body) => Ok(create_json_response(StatusCode::OK, body)),
+        Termination::Error(error) if has_timeout_status && error.code == error_code::UNAVAILABLE => {
+            let mut response = create_error_response(error);
+            *response.status_mut() = StatusCode::GATEWAY_TIMEOUT;
+            Ok(response)
+        }
         Termination::Error(error) => Err(error),
         Termination::Reconnect(cause) => Err(ClientError::new(error_code::UNAVAILABLE, cause)),
     }
