@@ -27,7 +27,7 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
     async def subscribe(self, *answers):
         """Each of `answers` is the message for the next `subscribe`. `self.socket` is the newest connection."""
         self.requests, remaining_answers = [], list(answers)
-        self.late_update_values = []
+        self.late_update_values, self.token_delays_s = [], []
 
         async def handle_connection(request):
             self.socket = socket = web.WebSocketResponse()
@@ -45,6 +45,8 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
             return socket
 
         async def get_token():
+            if self.token_delays_s:
+                await asyncio.sleep(self.token_delays_s.pop())
             return "token"
 
         application = web.Application()
@@ -81,9 +83,7 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
         if value == 2:
             self.assertEqual((await self.read_result(results))[0], 7)
 
-    @unittest.expectedFailure
     async def test_mark_the_first_delayed_result_after_a_stall_without_a_probe(self):
-        """T705: the stall counts as a time with empty buffers."""
         results = await self.subscribe(build_first_result(0, 1))
         await self.read_result(results)
         self.late_update_values.append(3)
@@ -91,6 +91,12 @@ class FakeGatewayTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.sleep(2.5)
         await self.socket.send_json(build_update(2))
         self.assertNotEqual(await result_task, (2, None))
+
+    @mock.patch("livejoin.client.TOKEN_TIMEOUT_S", 1)
+    async def test_call_a_hanging_token_function_again(self):
+        results = await self.subscribe(build_first_result(0, 1))
+        self.token_delays_s.append(2 * TIMEOUT_S)
+        self.assertEqual((await self.read_result(results))[0], 1)
 
     async def test_resume_after_a_backlog_that_may_have_blocked_the_gateway(self):
         results = await self.subscribe(build_first_result(0, 1), build_first_result(1, 9))

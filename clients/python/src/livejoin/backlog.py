@@ -21,6 +21,8 @@ class Backlog:
         self.is_stale = False
         #: Every message that the gateway had sent by this time has been applied.
         self._drained_at = time.monotonic()
+        #: The same without idle times, which a stalled link has too.
+        self._proven_at = self._drained_at
         self._probe_sent_at: float | None = None
         self._next_probe_at = self._drained_at + PROBE_INTERVAL_S
         self._read_started_at = self._drained_at
@@ -52,7 +54,8 @@ class Backlog:
     def record_probe_answer(self) -> None:
         if self._probe_sent_at is None:
             return
-        self._drained_at, self._probe_sent_at = self._probe_sent_at, None
+        self._drained_at = self._proven_at = self._probe_sent_at
+        self._probe_sent_at = None
         # The duration of an earlier probe includes the consumer's time, and a new probe can do better.
         if self._drained_at >= self._read_started_at:
             self._is_probe_answered = True
@@ -65,7 +68,9 @@ class Backlog:
 
     def is_drained(self) -> bool:
         """Returns whether the applied messages are as recent as the network allows."""
-        return self._is_probe_answered or time.monotonic() - self._drained_at <= BACKLOG_AGE_MAX_S
+        now = time.monotonic()
+        is_recent = now - self._drained_at <= BACKLOG_AGE_MAX_S and now - self._proven_at < STALENESS_THRESHOLD_S
+        return self._is_probe_answered or is_recent
 
     def take_blocking_backlog(self) -> bool:
         """Returns whether the gateway may have been blocked. It is true at most once per read."""

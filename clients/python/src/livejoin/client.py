@@ -18,6 +18,7 @@ Token: TypeAlias = str | Callable[[], Awaitable[str]]
 
 RETRY_DELAY_INITIAL_S = 1.0
 RETRY_DELAY_MAX_S = 15.0
+TOKEN_TIMEOUT_S = 15.0
 TRANSIENT_ERROR_CODES = frozenset({"unavailable", "internal", "rate_limited"})
 
 logger = logging.getLogger("livejoin")
@@ -50,9 +51,10 @@ class LiveClient:
         retry_delay_s = RETRY_DELAY_INITIAL_S
         has_accepted_token = False
         for url in itertools.cycle(random.sample(self._urls, len(self._urls))):
-            token = self._token if isinstance(self._token, str) else await self._token()
             connection = None
             try:
+                async with asyncio.timeout(TOKEN_TIMEOUT_S):
+                    token = self._token if isinstance(self._token, str) else await self._token()
                 async with (
                     aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=SILENCE_TIMEOUT_S)) as session,
                     session.ws_connect(url, ssl=self._ssl_context or True, max_msg_size=0) as socket,

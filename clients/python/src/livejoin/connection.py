@@ -16,7 +16,7 @@ HEARTBEAT_INTERVAL_S = 5
 #: A heartbeat announces a large message, which then gets one more second for each this many bytes.
 SLOWEST_BYTES_PER_S = 8_000
 SILENCE_TIMEOUT_S = 10
-#: Waits of this length without a message show that the buffers are empty, so a quiet query needs no probe before a result.
+#: Waits of this length without a message show that the local buffers are empty.
 POLL_INTERVAL_S = 0.2
 
 #: `default` writes a `Decimal`, a `UUID` or a `datetime` in the text form that PostgreSQL reads.
