@@ -45,8 +45,6 @@ A debug build with the memory fixes of engines and gateways, but not that of the
 | Log servers | One retention period of changes, and then dead blocks until a compaction | [The reference](../docs/reference/log.md#retention-and-compaction) |
 | Log servers' resident memory, with constant allocations | Probably the allocator, which purges only whole huge pages there | About 320 per server from minute 20 of the first run. The second had reached 285, and does not show a plateau |
 | Engines' memory | The history and the cache of rows fill. Then it follows the views | Their options, and the pool |
-| Views | A tab that resumes on another gateway never returns to its partition's home. Views were constant until the first reconnect, and each one added about 4% | The level of `--no-affinity`. **Open** |
+| Views | A tab that resumes on another gateway never returns to its partition's home. Views were constant until the first reconnect, and each one added about 4% | [Fixed](bugs/U44-tabs-stay-away-from-home.md) after these runs |
 
 The full-size runs were shorter than these periods. Their causes are inferred from these runs, and not measured there.
-
-Moving resumed tabs home needs a pace, a check that the home has room, and protection for a client that cannot reach it. None of that can be judged below full size, so it was not attempted.

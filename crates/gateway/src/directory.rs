@@ -76,6 +76,17 @@ impl Directory {
         }
     }
 
+    /// Returns the partitions whose tabs on other gateways stay there, which leaves room for new ones.
+    pub fn list_crowded_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.connection_counts.iter().filter(|(_, count)| **count >= HOME_CONNECTION_COUNT_MAX / 2).map(|(it, _)| *it)
+    }
+
+    /// Returns the name of the home of `partition`, if that is another gateway which clients can address.
+    pub fn find_other_home(&self, partition: PartitionId) -> Option<&str> {
+        let home = self.find_home(partition).filter(|it| it.node.name != self.own_name && it.public_host.is_some())?;
+        Some(&home.node.name)
+    }
+
     /// Returns the other gateways that are members and do not drain.
     pub fn list_peers(&self) -> impl Iterator<Item = &GatewayMember> {
         self.list_gateways().filter(|it| it.node.state == MemberState::Ready && it.node.name != self.own_name)

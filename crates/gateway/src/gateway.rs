@@ -23,6 +23,7 @@ use crate::freshness::Freshness;
 use crate::isolation::Isolation;
 use crate::log_succession::{ConfiguredLog, LogSuccession};
 use crate::merge::{MergeCache, RecentMerges};
+use crate::rebalancing::{Rebalancing, Vacancy};
 use crate::staleness_report::StalenessReport;
 use crate::subjects::CHARGED_BYTES_MIN;
 use crate::sweep::Sweep;
@@ -72,6 +73,7 @@ pub struct Gateway<Transport> {
     isolation: Isolation,
     staleness_report: StalenessReport,
     drain: Option<Drain>,
+    rebalancing: Rebalancing,
 }
 
 impl<Transport: ClientTransport> Gateway<Transport> {
@@ -123,6 +125,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             isolation: Isolation::default(),
             staleness_report: StalenessReport::default(),
             drain: None,
+            rebalancing: Rebalancing::default(),
         }
     }
 
@@ -171,6 +174,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if let Some(drain) = &mut self.drain {
             drain.peer_loads = Some(loads);
         }
+    }
+
+    /// Reports which tabs the other gateways take back, by name.
+    pub(crate) fn set_peer_vacancies(&mut self, vacancies: BTreeMap<String, Vacancy>) {
+        self.rebalancing.vacancies = vacancies;
     }
 
     pub fn get_transport(&self) -> &Transport {
@@ -445,6 +453,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn update_placement(&mut self, now: Instant) {
         let members = self.restarting_engines.list_members();
         self.services.directory.set_engines(&members);
+        self.rebalancing.postpone_moves(now);
         let selector = &mut self.services.engines.links.selector;
         selector.set_members(&members, now);
         selector.set_draining_engines(self.restarting_engines.iter_terminated_addresses().cloned().collect());
@@ -482,6 +491,29 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.close_connections(ids, ISOLATION_MESSAGE);
         }
         self.advance_drain();
+        self.advance_rebalancing();
+    }
+
+    fn advance_rebalancing(&mut self) {
+        let Services { config, directory, engines, now, .. } = &self.services;
+        let now = *now;
+        if config.no_affinity || self.drain.is_some() || engines.links.has_saturated_link() {
+            return self.rebalancing.postpone_moves(now);
+        }
+        if self.rebalancing.is_pass_due(now) {
+            let mut home_names = BTreeMap::new();
+            let candidates = self.connections.iter().filter_map(|(id, connection)| {
+                let partition = connection.get_returning_partition(now)?;
+                let home_name = home_names.entry(partition).or_insert_with(|| directory.find_other_home(partition));
+                Some((id, partition, (*home_name)?))
+            });
+            self.rebalancing.start_pass(candidates, self.connections.len(), now);
+        }
+        while let Some((id, home_name)) = self.rebalancing.take_due_move(now) {
+            if self.services.directory.list_peers().any(|peer| peer.node.name == home_name) {
+                self.serve_connection(id, |connection, services| connection.request_move(services, Some(&home_name)));
+            }
+        }
     }
 
     fn advance_drain(&mut self) {
@@ -674,6 +706,11 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.services.engines.get_status();
         status["connection_count"] = json!(self.connections.len());
+        let has_room = self.connections.len() < self.services.config.max_connections / 4 * 3
+            && !self.is_memory_exhausted()
+            && !self.services.engines.links.has_saturated_link();
+        status["takes_returning_tabs"] = json!(has_room);
+        status["crowded_partitions"] = self.services.directory.list_crowded_partitions().map(|it| it.0).collect();
         status["is_memory_exhausted"] = json!(self.is_memory_exhausted());
         status["request_bytes"] = json!(self.services.engines.subjects.count_request_bytes());
         status["is_isolated"] = json!(self.isolation.is_isolated());

@@ -19,6 +19,7 @@ mod log_succession;
 mod merge;
 mod metrics;
 mod output;
+mod rebalancing;
 mod request_memory;
 mod server;
 mod staleness_report;

@@ -45,6 +45,12 @@ impl NodeReport {
         self.status.connection_count.filter(|_| self.is_ready && !self.is_draining)
     }
 
+    /// Returns the partitions whose tabs a gateway does not take back, or `None` if it takes none.
+    pub fn get_crowded_partitions(&self) -> Option<&[u32]> {
+        self.get_ready_connection_count()?;
+        self.status.takes_returning_tabs.then_some(&self.status.crowded_partitions)
+    }
+
     /// Returns the tag of the log that the node holds or serves.
     pub fn get_log_tag(&self) -> Option<u32> {
         self.status.log_tag
@@ -82,6 +88,9 @@ pub(crate) struct RoleStatus {
     pub shard_gap_count: u64,
     pub data_file_bytes: Option<u64>,
     pub connection_count: Option<u64>,
+    /// Whether a gateway takes back the tabs whose home it is, except those of `crowded_partitions`.
+    pub takes_returning_tabs: bool,
+    pub crowded_partitions: Vec<u32>,
     pub view_count: Option<u64>,
     pub row_count: Option<u64>,
     pub queries: Vec<QueryStatus>,

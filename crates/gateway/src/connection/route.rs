@@ -1,6 +1,6 @@
 //! Tells a client which gateways to use next. [`crate::directory`] has the rule.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use livejoin_data::PartitionId;
 use livejoin_protocol::client::{ServerMessage, SubscriptionRequest};
@@ -14,6 +14,11 @@ pub(crate) const SHUTDOWN_MESSAGE: &str = "the gateway is shutting down";
 /// A new tab that is asked to move, but is still connected after this time, is served here.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A tab returns to its home once its connection has this age. It doubles with each of its moves, up to 64 times, since a client
+/// that cannot reach its home resumes on another gateway.
+const RETURN_AGE_MIN: Duration = Duration::from_secs(60);
+const RETURN_AGE_DOUBLING_COUNT_MAX: u32 = 6;
+
 /// The entries of the first `subscribe` that determine a connection's partition.
 const SAMPLED_REQUEST_COUNT: usize = 8;
 
@@ -25,14 +30,17 @@ pub(super) enum RouteState {
     Due {
         move_count: u32,
     },
-    Sent,
+    Sent {
+        move_count: u32,
+    },
+    MoveRequested,
 }
 
 impl Connection {
     /// Answers the first `subscribe` with a route. If the tab should move, its requests wait, so that no view opens here.
     pub(super) fn send_first_route(&mut self, services: &mut Services, requests: &[SubscriptionRequest]) {
         let RouteState::Due { move_count } = self.route_state else { return };
-        self.route_state = RouteState::Sent;
+        self.route_state = RouteState::Sent { move_count };
         let (partition, tab_key) = (self.find_main_partition(services, requests), self.id.data().as_ffi());
         let is_movable = !services.config.no_affinity && requests.iter().all(|request| request.resume.is_none());
         let directory = &mut services.directory;
@@ -58,11 +66,18 @@ impl Connection {
         if target_name.is_none() || matches!(self.route_state, RouteState::Unsupported) {
             return Err(Termination::Reconnect(SHUTDOWN_MESSAGE));
         }
-        self.route_state = RouteState::Sent;
+        self.route_state = RouteState::MoveRequested;
         let target = services.directory.list_peers().find(|peer| Some(&*peer.node.name) == target_name);
         let gateways = services.directory.create_route(target, self.partition, self.id.data().as_ffi());
         services.output.append_message(&ServerMessage::Route { gateways, should_move: true });
         Ok(())
+    }
+
+    /// Returns the connection's partition, if the tab may be asked to return to the home of that.
+    pub fn get_returning_partition(&self, now: Instant) -> Option<PartitionId> {
+        let RouteState::Sent { move_count } = self.route_state else { return None };
+        let age_min = RETURN_AGE_MIN * (1 << move_count.min(RETURN_AGE_DOUBLING_COUNT_MAX));
+        self.partition.filter(|_| now >= self.opened_at + age_min)
     }
 
     /// Returns the partition that most of the first `requests` read.

@@ -12,6 +12,7 @@ mod random;
 mod recovery;
 mod requests;
 mod result_age;
+mod routes;
 mod sharing;
 mod slow_links;
 mod staleness;

@@ -131,6 +131,10 @@ impl LinkSet {
         self.keys_by_id.contains_key(&id)
     }
 
+    pub fn has_saturated_link(&self) -> bool {
+        self.links.values().any(|link| link.is_saturated)
+    }
+
     pub(super) fn find_key(&self, id: LinkId) -> Option<LinkKey> {
         self.keys_by_id.get(&id).copied()
     }
