@@ -87,7 +87,7 @@ so the cores of both builds exceed the earlier 2.6. No pair has measured the ste
 
 | Other figures | Required | Before | Now | Verdict | Method |
 | --- | --- | --- | --- | --- | --- |
-| TIME10: current again | 10 s | Not within 65 s | 15 to 16 s, scaled down; its own command collapsed on a shared machine | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
+| TIME10: current again | 10 s | Not within 65 s | 24, 22 and 28 s with `e8f9d4ea` on an idle machine, each after the load had ended | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
 | The highest commit rate of two engines | That of `0a24ba4` | Below it | Below it, in single runs on a shared machine | **Missed** | [Standbys](standby-partitions.md#the-highest-commit-rate) |
 | A PostgreSQL backlog across a veth pair: boards; normalized | Report; the goal is 60,000; 50,000 | 16,500 to 25,000; 14,100 to 15,500 | 51,000 to 53,000; 33,800 to 34,700 | Reported | [The walsender](walsender-queue.md) |
 | A pause of a busy engine, scaled down: its tabs; the others | 6 s; 2 s | Up to 7.4 s; 6.7 s | Up to 1.6 s; 1.2 s | Met there | [Standbys](standby-partitions.md#measurements) |

@@ -19,4 +19,7 @@ The rest is the CPU time of those views, which no deterministic test can show, s
 Those runs were shorter and smaller than the original. One run of the original command with `13b1adcf`, on 12 cores that compilers also used, still collapsed: 183,547 deliveries were missing 45 s after the load.
 Its deliveries took 4.3 s before any fault, and no view had a standby, so it was overloaded throughout the load.
 
+Three runs of the original command with `e8f9d4ea` on an idle machine of 32 cores were current again 24, 22 and 28 s after the kill, each only after the load had ended. The slowest deliveries took 24, 22 and 38 s,
+and 6.0, 2.5 and 9.8 s after the rewind. Before the faults, 16, 29 and 15% of the views had a standby. No result was wrong or missing.
+
 **Test.** `recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine` in `crates/simulation`, which was an expected failure with a delay of 16 s.
