@@ -14,7 +14,7 @@ round still tries all of them.
 **Tests.** "a tab leaves a lost host without trying its other gateways first" in `gateway-order.test.ts`. The fixed schedule passed with
 the same rule in the recorder.
 
-**Still open.** A [route](../tab-routes.md) names gateways on other machines. Without `--public-host`, the client cannot tell that different host names share a machine, or that several machines are lost. Each dead gateway then costs
-up to 5 s more. Parallel handshakes would fix that, and were not tried.
+**The remainder.** Without `--public-host`, the client cannot tell that different host names share a machine, or that several machines are lost. Each dead gateway then cost
+up to 5 s more. [Parallel handshakes](U50-serial-handshakes.md) reduce that to 1 s.
 
 **Cost.** The tabs of one restarted gateway go to other hosts first, and not to the gateways beside it.

@@ -235,7 +235,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N175 | fixed | [`current` preceded the rows](N175-current-before-rows.md) |
 | N176 | fixed | [overlapping migrations share one timeout](N176-shared-migration-timeout.md) |
 | N190 | fixed | [the demo's panel takes the focus from a field that is being typed in](N190-late-focus-in-the-demo.md) |
-| N200 | **partly fixed** | [a tab tried the other gateways of a lost machine](N200-gateways-of-a-lost-machine.md) |
+| N200 | fixed | [a tab tried the other gateways of a lost machine](N200-gateways-of-a-lost-machine.md) |
 | N220 | fixed | [commits are applied against rolled-back rows](N220-commit-beside-rolled-back-stage.md) |
 | N221 | fixed | [the WAL proof passes a promotion](N221-proof-passes-promotion.md) |
 | N222 | fixed | [a commit without surviving rows becomes the anchor](N222-rolled-back-anchor.md) |
@@ -583,7 +583,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U22 | fixed, with a limit | [an accepted deploy ended subscriptions](U22-accepted-deploy-ends-subscriptions.md) |
 | U27 | fixed | [a revoked user passed an outdated policy](U27-outdated-policy.md) |
 | U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
-| U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md) |
+| U44 | fixed | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md), and [resumed tabs never returned to their gateway](U44-tabs-stay-away-from-home.md) |
+| U50, U56 | fixed | [a tab tried gateways one at a time](U50-serial-handshakes.md) |
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
 | U47 | **partly fixed** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
 | U48 | **partly fixed** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
@@ -622,7 +623,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T702 | fixed | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
 | T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
 | T704 | **partly fixed** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
-| T705 | **open** | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
+| T705 | fixed | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
 | T601 | **partly fixed** | [a burst of one tenant's large views was cancelled as a whole, at each retry](T601-burst-is-cancelled-as-a-whole.md) |
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
 | T603 and T604 | **partly fixed** | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |

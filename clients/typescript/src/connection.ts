@@ -2,6 +2,7 @@
  * Keeps one authenticated WebSocket open: reconnects with jittered backoff, refreshes the token, and detects a dead peer.
  *
  * When its gateway asks for a move, the socket keeps delivering until another one is open, and stays open until `finishMove`.
+ * An overdue heartbeat or a slow handshake starts a handshake with the next gateway. The first to answer is kept.
  */
 
 import { type ClaimsHash, hashClaims } from "./claims.js";
@@ -20,6 +21,10 @@ const BACKOFF_MAX_MS = 15_000;
 const FIRST_ROUND_DELAY_MAX_MS = 8_000;
 /** A connection that was answered and lasted this long resets the backoff. */
 const STABLE_DURATION_MS = 2_000;
+/** A handshake of this age is joined by one with the next gateway. */
+const HEDGE_DELAY_MS = 1_000;
+/** More failures suggest overload, which parallel handshakes would increase. */
+const HEDGED_FAILURE_COUNT_MAX = 6;
 const CHECK_INTERVAL_MS = 500;
 const TOKEN_RETRY_INTERVAL_MS = 5_000;
 
@@ -75,6 +80,8 @@ interface Attempt {
   /** How many `refreshed` messages precede the end of the silence after a pause. */
   awaitedRefreshCount: number;
   isMoveRequested?: boolean;
+  /** Whether handshakes run because its heartbeat is overdue. */
+  isHedged?: boolean;
   firstMessageTime?: number;
   nextRefreshTime: number;
   /** The `interval_ms` of the newest `heartbeat` request. */
@@ -89,9 +96,10 @@ export class Connection {
   readonly #checkTimer = setInterval(() => this.#checkAttempt(), CHECK_INTERVAL_MS);
   readonly #handshakeLimiter = new HandshakeLimiter();
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
+  /** The attempt whose socket is open. */
   #attempt: Attempt | undefined;
-  /** The target of a move, until its socket is open. */
-  #successor: Attempt | undefined;
+  /** The attempts whose sockets are not open yet, the oldest first. */
+  #handshakes: Attempt[] = [];
   /** The origin of a move, which keeps the views open until they have resumed. */
   #previousSocket: Socket | undefined;
   #moveCount = 0;
@@ -117,11 +125,11 @@ export class Connection {
 
   /** The gateway that is in use, or the next one to try. */
   get url(): URL {
-    return (this.#attempt?.target ?? this.#order.nextTarget).url;
+    return ((this.#attempt ?? this.#handshakes.at(-1))?.target ?? this.#order.nextTarget).url;
   }
 
   get isOpen(): boolean {
-    return this.#attempt?.token !== undefined;
+    return this.#attempt !== undefined;
   }
 
   sendMessage(message: ClientMessage): void {
@@ -156,17 +164,18 @@ export class Connection {
 
   close(): void {
     clearInterval(this.#checkTimer);
-    clearTimeout(this.#reconnectTimer);
     if (typeof document !== "undefined") {
       window.removeEventListener("online", this.#handleWake);
       document.removeEventListener("visibilitychange", this.#handleWake);
     }
     this.#dropAttempt();
+    this.#dropHandshakes();
   }
 
-  /** Starts the successor of the current attempt, if there is one. */
   #startAttempt(): void {
     clearTimeout(this.#reconnectTimer);
+    // Browsers run one handshake per address at a time. The failure of the running one schedules the next.
+    if (this.#handshakes.some(({ target }) => target.url === this.#order.nextTarget.url)) return;
     const hasCachedToken = this.#tokens.getCachedToken() !== undefined;
     const attempt = {
       target: this.#order.takeTarget(),
@@ -175,8 +184,7 @@ export class Connection {
       unconfirmedTokens: [],
       awaitedRefreshCount: 0,
     };
-    if (this.#attempt) this.#successor = attempt;
-    else this.#attempt = attempt;
+    this.#handshakes.push(attempt);
     this.#openSocket(attempt).catch((cause: unknown) => {
       this.#failAttempt(attempt, wrapError(cause, "disconnected", `cannot connect to ${attempt.target.url.origin}`));
     });
@@ -187,7 +195,7 @@ export class Connection {
     if (HandshakeLimiter.isNeeded(this.#options.socketClass))
       await this.#handshakeLimiter.admitHandshake(url, this.#getRoundCount());
     const initialToken = await this.#tokens.getUsableToken();
-    if (attempt !== this.#attempt && attempt !== this.#successor) return;
+    if (!this.#handshakes.includes(attempt)) return;
     // The token function has failed, and the token is the previous one.
     if (this.#tokens.getCachedToken() === undefined) attempt.hasCachedToken = true;
     const { socketClass } = this.#options;
@@ -198,8 +206,10 @@ export class Connection {
     attempt.socket = socket;
     const liveness = new Liveness(this.#getHeartbeatIntervalMs(), this.#getRoundCount());
     attempt.liveness = liveness;
+    if (this.#failureCount < HEDGED_FAILURE_COUNT_MAX) this.#scheduleAttempt(HEDGE_DELAY_MS);
     socket.addEventListener("open", () => {
-      if (attempt === this.#successor) this.#promoteSuccessor();
+      if (this.#handshakes.includes(attempt) && this.#attempt?.isHedged) this.#expireAttempt(this.#attempt);
+      if (this.#handshakes.includes(attempt)) this.#promoteHandshake(attempt);
       if (attempt !== this.#attempt) return;
       const token = this.#tokens.latestToken ?? initialToken;
       attempt.token = token;
@@ -239,6 +249,11 @@ export class Connection {
         return;
       }
       attempt.firstMessageTime ??= Date.now();
+      if (attempt.isHedged && !attempt.isMoveRequested) {
+        this.#dropHandshakes();
+        this.#order.restoreRoute();
+      }
+      attempt.isHedged = false;
       attempt.liveness?.handleResponse(payload, message.type === "heartbeat" ? message.next_bytes : undefined);
       if (message.type === "refreshed") {
         const token = attempt.unconfirmedTokens.shift();
@@ -261,29 +276,40 @@ export class Connection {
     this.#startAttempt();
   }
 
-  #promoteSuccessor(): void {
+  #promoteHandshake(attempt: Attempt): void {
+    this.#handshakes = this.#handshakes.filter((it) => it !== attempt);
+    this.#dropHandshakes();
     this.finishMove();
     this.#previousSocket = this.#attempt?.socket;
-    this.#attempt = this.#successor;
-    this.#successor = undefined;
-    this.#handlers.handleMove();
+    this.#attempt = attempt;
+    if (this.#previousSocket) this.#handlers.handleMove();
   }
 
-  #scheduleAttempt(delayMaxMs: number): void {
+  #scheduleAttempt(delayMs: number): void {
     clearTimeout(this.#reconnectTimer);
-    this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
+    this.#reconnectTimer = setTimeout(() => this.#startAttempt(), delayMs);
+  }
+
+  #expireAttempt(attempt: Attempt, timeoutMs?: number): void {
+    const cause = timeoutMs === undefined ? "missed a heartbeat" : `did not answer within ${timeoutMs} ms`;
+    this.#failAttempt(attempt, new LiveError("disconnected", `${attempt.target.url.origin} ${cause}`), true);
   }
 
   #failAttempt(attempt: Attempt, error: LiveError, isTimeout = false): void {
-    if (attempt === this.#successor) {
-      this.#dropSuccessor();
-      this.#scheduleAttempt(BACKOFF_INITIAL_MS);
-    }
-    if (attempt !== this.#attempt) return;
-    this.#dropAttempt();
-    if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    // The timeouts of different tabs are already spread in time.
-    this.#scheduleAttempt(isTimeout && this.#getRoundCount() === 0 ? 0 : this.#getDelayMaxMs());
+    const index = this.#handshakes.indexOf(attempt);
+    if (attempt === this.#attempt) {
+      this.#resetStableBackoff(attempt);
+      this.#dropAttempt();
+      // `error` may concern the token, which the handshakes have already read.
+      if (!isTimeout) this.#dropHandshakes();
+    } else if (index >= 0) {
+      this.#handshakes.splice(index, 1);
+      attempt.socket?.close();
+    } else return;
+    // A newer handshake schedules the next one itself.
+    if (this.#handshakes.length <= Math.max(index, 0))
+      this.#scheduleAttempt(Math.random() * this.#getDelayMaxMs(isTimeout));
+    if (this.#attempt) return;
     this.#failureCount++;
 
     const wasAccepted = attempt.firstMessageTime !== undefined;
@@ -299,8 +325,15 @@ export class Connection {
     this.#handlers.handleClose(error, isRefusal);
   }
 
-  #getDelayMaxMs(): number {
+  #resetStableBackoff(attempt: Attempt): void {
+    if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
+  }
+
+  #getDelayMaxMs(isTimeout: boolean): number {
     const roundCount = this.#getRoundCount();
+    if (this.#attempt) return BACKOFF_INITIAL_MS;
+    // The timeouts of different tabs are already spread in time.
+    if (isTimeout && roundCount === 0) return 0;
     if (this.#failureCount > 0 && roundCount === 0)
       return Math.min(BACKOFF_INITIAL_MS, FIRST_ROUND_DELAY_MAX_MS / this.#options.urls.length);
     return Math.min(BACKOFF_INITIAL_MS * 2 ** roundCount, BACKOFF_MAX_MS);
@@ -365,45 +398,46 @@ export class Connection {
     const socket = this.#attempt?.socket;
     this.#attempt = undefined;
     socket?.close();
-    this.#dropSuccessor();
     this.finishMove();
   }
 
-  #dropSuccessor(): void {
-    const socket = this.#successor?.socket;
-    this.#successor = undefined;
-    socket?.close();
+  #dropHandshakes(): void {
+    clearTimeout(this.#reconnectTimer);
+    for (const { socket } of this.#handshakes.splice(0)) socket?.close();
   }
 
   #checkAttempt(isProbeForced = false): void {
     this.#detectPause(isProbeForced);
-    const [attempt, now] = [this.#attempt, Date.now()];
+    const now = Date.now();
     // After the thread was blocked, a response may be queued behind this timer. So one late check gives up nothing.
     const isLate = now - this.#lastCheckTime > 2 * CHECK_INTERVAL_MS;
-    const liveness = isLate && !this.#wasCheckLate ? undefined : attempt?.liveness;
-    const timeoutMs = liveness?.findExpiredTimeoutMs();
+    const canGiveUp = !isLate || this.#wasCheckLate;
     this.#lastCheckTime = now;
     this.#wasCheckLate = isLate;
-    if (this.#successor?.liveness?.findExpiredTimeoutMs() !== undefined)
-      this.#failAttempt(this.#successor, new LiveError("disconnected", "the handshake of a move timed out"));
-    if (attempt && timeoutMs !== undefined) {
-      const message = `${this.url.origin} did not answer within ${timeoutMs} ms`;
-      this.#failAttempt(attempt, new LiveError("disconnected", message), true);
-      return;
+    for (const attempt of canGiveUp ? [...this.#handshakes, this.#attempt] : []) {
+      const timeoutMs = attempt?.liveness?.findExpiredTimeoutMs();
+      if (attempt && timeoutMs !== undefined) this.#expireAttempt(attempt, timeoutMs);
     }
-    if (attempt?.token === undefined) return;
+    const attempt = this.#attempt;
+    if (attempt?.token === undefined || !attempt.liveness) return;
     this.#refreshDueToken(attempt);
     // Browsers hide WebSocket pongs, so a `refresh` serves as the probe.
-    if (attempt.liveness?.startProbe(isProbeForced)) this.#sendRefresh(attempt, attempt.token);
-    if (liveness?.isAnswerOverdue()) this.#reportSilence(attempt, true);
+    if (attempt.liveness.startProbe(isProbeForced)) this.#sendRefresh(attempt, attempt.token);
+    if (!canGiveUp) return;
+    if (attempt.liveness.isHedgeDue() && !attempt.isHedged) {
+      attempt.isHedged = true;
+      this.#resetStableBackoff(attempt);
+      if (!attempt.isMoveRequested) this.#startAttempt();
+    }
+    if (attempt.liveness.isAnswerOverdue()) this.#reportSilence(attempt, true);
   }
 
   /** Adapts the heartbeats. If the network is back or the tab is shown, skips the backoff or probes the open socket. */
   readonly #handleWake = (): void => {
     if (this.#attempt) this.#updateHeartbeats(this.#attempt);
     if (document.visibilityState === "hidden") return;
-    if (this.#attempt) this.#checkAttempt(true);
+    if (this.#attempt || this.#handshakes.length > 0) this.#checkAttempt(true);
     else this.#startAttempt();
-    if (this.isOpen && this.#attempt?.liveness?.isHeartbeatOverdue()) this.#reportSilence(this.#attempt, true);
+    if (this.#attempt?.liveness?.isHeartbeatOverdue()) this.#reportSilence(this.#attempt, true);
   };
 }

@@ -15,6 +15,8 @@ export interface Target {
 export class GatewayOrder {
   /** The least recently tried one first. */
   #urls: readonly URL[];
+  #route: readonly Target[] = [];
+  /** The part of `#route` that has not been tried. */
   #routeTargets: Target[] = [];
 
   constructor(urls: readonly URL[]) {
@@ -38,10 +40,15 @@ export class GatewayOrder {
 
   /** A single URL is taken for a load balancer that reaches every gateway. */
   setRoute(entries: readonly RouteEntry[]): void {
-    this.#routeTargets = entries.flatMap(({ name, host }) => {
+    this.#route = entries.flatMap(({ name, host }) => {
       const url = this.#urls.find((url) => url.host === host || this.#urls.length === 1);
       return url ? [{ url, gatewayName: name }] : [];
     });
+    this.restoreRoute();
+  }
+
+  restoreRoute(): void {
+    this.#routeTargets = [...this.#route];
   }
 }
 

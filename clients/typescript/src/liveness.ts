@@ -52,6 +52,11 @@ export class Liveness {
     return Date.now() - this.#lastMessageTime >= silenceMaxMs;
   }
 
+  /** Returns whether to try another gateway beside this one. An announced message explains a silence, and so does a slow network. */
+  isHedgeDue(): boolean {
+    return this.isHeartbeatOverdue() && this.#announcedBytes === 0 && this.#getTimeoutFactor(Date.now()) === 1;
+  }
+
   /** Returns whether to send a probe now, and starts its timeout if so. `isForced` ignores how short the silence is. */
   startProbe(isForced: boolean): boolean {
     const intervalMs = this.heartbeatIntervalMs;
@@ -69,10 +74,14 @@ export class Liveness {
   findExpiredTimeoutMs(announcedBytes = this.#announcedBytes): number | undefined {
     if (!this.#request) return undefined;
     const { time, initialTimeoutMs } = this.#request;
-    const factor = time - this.#startTime >= PROVEN_AGE_MS ? 1 : 2 ** this.#roundCount;
+    const factor = this.#getTimeoutFactor(time);
     const scaledMs =
       this.heartbeatIntervalMs > 0 ? Math.min(initialTimeoutMs * factor, TIMEOUT_MAX_MS) : TIMEOUT_MAX_MS;
     const timeoutMs = scaledMs + Math.ceil(announcedBytes / BYTES_PER_MS_MIN);
     return Date.now() - time >= timeoutMs ? timeoutMs : undefined;
+  }
+
+  #getTimeoutFactor(time: number): number {
+    return time - this.#startTime >= PROVEN_AGE_MS ? 1 : 2 ** this.#roundCount;
   }
 }

@@ -98,6 +98,73 @@ test("a route cannot add a host to the client's URLs", async () => {
   expect(successor.url).toBe("ws://second/v1/live");
 });
 
-test.fails("N200: without a route, a tab leaves a lost machine with several host names within 10 s", async () => {
+test("without a route, a tab leaves a lost machine with several host names within 10 s", async () => {
   expect(await measureFailoverMs(["ws://lost0", "ws://lost1", "ws://other"])).toBeLessThan(RECOVERY_LIMIT_MS);
+});
+
+const listUrls = (count: number) => Array.from({ length: count }, (_, index) => `ws://host${index}`);
+
+test("a new tab passes nine frozen gateways within 10 s, and sends `hello` to the first that opens", async () => {
+  const { recordResults, sockets, waitForSocket } = createFakeClient("token", listUrls(30));
+  const startTime = Date.now();
+  recordResults("first");
+  while (sockets.length < 10) await waitForSocket();
+  expect(Date.now() - startTime).toBeLessThan(RECOVERY_LIMIT_MS);
+  expect(sockets.filter(({ isClosed }) => !isClosed).length).toBeLessThanOrEqual(5);
+  for (const index of [8, 9, 7]) sockets[index]?.emitEvent("open");
+  expect(sockets.filter(({ isClosed }) => !isClosed)).toEqual([sockets[8]]);
+  const messages = await Promise.all(sockets.map((socket) => socket.takeMessages()));
+  expect(messages.flatMap((it, index) => (it.length > 0 ? [index] : []))).toEqual([8]);
+  await vi.advanceTimersByTimeAsync(5_000);
+  expect(sockets).toHaveLength(10);
+});
+
+test.each([1, 2, 30])("handshakes with %i gateways that all stay frozen become serial", async (gatewayCount) => {
+  const { recordResults, sockets } = createFakeClient("token", listUrls(gatewayCount));
+  recordResults("first");
+  for (let seconds = 0; seconds < 120; seconds++) {
+    await vi.advanceTimersByTimeAsync(1_000);
+    const urls = sockets.filter(({ isClosed }) => !isClosed).map(({ url }) => url);
+    expect(new Set(urls).size).toBe(urls.length);
+    if (seconds > 60) expect(urls.length).toBeLessThanOrEqual(1);
+  }
+  expect(Date.now() - (sockets.at(-1)?.creationTime ?? 0)).toBeLessThan(36_000);
+});
+
+test("a tab resumes on another gateway as soon as a heartbeat is overdue", async () => {
+  const { socket, acceptSocket, results } = await createLiveClient(listUrls(2));
+  const lossTime = Date.now();
+  const successor = await acceptSocket();
+  expect([Date.now() - lossTime, socket.isClosed]).toEqual([5_500, true]);
+  expect((await successor.takeMessages()).pop()).toMatchObject({ subscriptions: [{ resume: { version: [1, 10] } }] });
+  successor.emitSubscribed([1, 11], { ...buildChange(2, 1), resumed: true });
+  expect(results.map(({ status }) => status)).toEqual(["loading", "live", "stale", "live"]);
+});
+
+test("a late gateway that answers before the handshake ends keeps its tab, and the tab its route", async () => {
+  const { socket, sockets, waitForSocket, results } = await createLiveClient(listUrls(3));
+  socket.emitMessage({ type: "route", gateways: [{ name: "fallback", host: "host2" }] });
+  for (const count of [2, 3]) {
+    const hedge = await waitForSocket();
+    socket.emitMessage({ type: "refreshed", expires_at: 0 });
+    hedge.emitEvent("open");
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect(hedge).toMatchObject({ url: "ws://host2/v1/live?gateway=fallback", isClosed: true });
+    expect([socket.isClosed, sockets.length]).toEqual([false, count]);
+  }
+  expect(results.map(({ status }) => status)).toEqual(["loading", "live"]);
+});
+
+test("the wait for an announced message starts no handshake", async () => {
+  const { socket, sockets } = await createLiveClient(listUrls(2));
+  socket.emitMessage({ type: "heartbeat", next_bytes: 800_000 });
+  await vi.advanceTimersByTimeAsync(60_000);
+  expect(sockets).toEqual([socket]);
+});
+
+test("a move to a frozen gateway continues with the next one after 1 s", async () => {
+  const { socket, successor, acceptSocket, results } = await startMove(["ws://first", "ws://second", "ws://third"]);
+  const hedge = await acceptSocket();
+  expect(hedge.creationTime - successor.creationTime).toBe(1_000);
+  expect([socket.isClosed, successor.isClosed, results.at(-1)?.status]).toEqual([false, true, "live"]);
 });

@@ -1,6 +1,5 @@
 //! Open bugs of the gateway. Each test asserts the correct behavior, and is expected to fail.
 
-
 use crate::harness::{Cluster, Table};
 
 #[test]

@@ -1,4 +1,6 @@
 //! The timeouts and the backoff of a visible tab of the TypeScript client: its `liveness.ts` and `connection.ts`.
+//!
+//! Handshakes are serial here, so a recorded tab passes a silent gateway later than that client.
 
 use std::time::{Duration, Instant};
 

@@ -9,6 +9,9 @@ use serde::Deserialize;
 
 const BACKOFF_INITIAL: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(15);
+/// A handshake of this age is joined by one with the next gateway, until this many attempts have failed.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const HEDGED_FAILURE_COUNT_MAX: u32 = 6;
 
 /// The members of a `route` message.
 #[derive(Deserialize)]
@@ -39,7 +42,9 @@ pub(crate) struct Attempt {
 pub(crate) struct GatewayOrder {
     /// The least recently tried one first. Empty before the first attempt.
     url_indexes: VecDeque<u16>,
-    route: VecDeque<RouteEntry>,
+    route: Vec<RouteEntry>,
+    /// The first entry of `route` that has not been tried.
+    route_index: usize,
     failure_count: u32,
     move_count: u32,
     /// Whether the current connection's gateway has asked for a move.
@@ -48,30 +53,47 @@ pub(crate) struct GatewayOrder {
 
 impl GatewayOrder {
     pub fn set_route(&mut self, route: Route) {
-        self.route = route.gateways.into();
+        self.route = route.gateways;
+        self.restore_route();
         self.move_count += u32::from(route.should_move && !self.is_move_requested);
         self.is_move_requested |= route.should_move;
     }
 
-    /// A single URL is taken for a load balancer that reaches every gateway.
-    pub fn take_attempt(&mut self, urls: &[String]) -> Attempt {
+    pub fn restore_route(&mut self) {
+        self.route_index = 0;
+    }
+
+    /// Returns `None` if the next URL is in `busy_url_indexes`. A single URL is taken for a load balancer that reaches every gateway.
+    pub fn take_attempt(&mut self, urls: &[String], busy_url_indexes: &[usize]) -> Option<Attempt> {
         if self.url_indexes.is_empty() {
             self.url_indexes.extend(0..urls.len() as u16);
             self.url_indexes.make_contiguous().shuffle(&mut rand::rng());
         }
-        let target = std::iter::from_fn(|| self.route.pop_front()).find_map(|RouteEntry { name, host }| {
-            let is_match = |it: &u16| urls.len() == 1 || urls[usize::from(*it)].split('/').nth(2) == host.as_deref();
-            Some((self.url_indexes.iter().position(is_match)?, name))
-        });
-        let (rank, gateway_name) = target.unzip();
+        let target =
+            self.route.iter().enumerate().skip(self.route_index).find_map(|(index, RouteEntry { host, .. })| {
+                let is_match =
+                    |it: &u16| urls.len() == 1 || urls[usize::from(*it)].split('/').nth(2) == host.as_deref();
+                Some((self.url_indexes.iter().position(is_match)?, index))
+            });
+        let (rank, route_index) = target.unzip();
+        if busy_url_indexes.contains(&self.url_indexes[rank.unwrap_or(0)].into()) {
+            return None;
+        }
+        self.route_index = route_index.map_or(self.route.len(), |index| index + 1);
+        let gateway_name = route_index.map(|index| self.route[index].name.clone());
         let url_index = self.url_indexes.remove(rank.unwrap_or(0)).expect("`urls` is not empty");
         self.url_indexes.push_back(url_index);
-        Attempt {
+        Some(Attempt {
             url_index: url_index.into(),
             gateway_name,
             round_count: self.count_rounds(),
             move_count: self.move_count,
-        }
+        })
+    }
+
+    /// Returns how long after the start of a handshake the next one starts beside it.
+    pub fn get_hedge_delay(&self) -> Option<Duration> {
+        (self.failure_count < HEDGED_FAILURE_COUNT_MAX).then_some(HEDGE_DELAY)
     }
 
     /// Returns the delay before the next attempt: with full jitter, and doubled each time that all gateways have failed.
@@ -91,7 +113,7 @@ impl GatewayOrder {
         self.failure_count = 0;
     }
 
-    fn count_rounds(&self) -> u32 {
+    pub fn count_rounds(&self) -> u32 {
         self.failure_count / self.url_indexes.len().max(1) as u32
     }
 }

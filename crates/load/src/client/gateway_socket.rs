@@ -68,6 +68,10 @@ impl GatewaySocket {
         Ok(Self { socket, silence_max, probe_timeout, deadline: Instant::now() + silence_max, is_probing: false })
     }
 
+    pub fn is_heartbeat_overdue(&self) -> bool {
+        self.is_probing
+    }
+
     pub fn queue_text(&mut self, text: &str) {
         self.socket.queue_text(text);
     }

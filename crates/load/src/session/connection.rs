@@ -1,16 +1,18 @@
 //! The task that owns one tab's socket, and resumes on the next gateway after a failure or when it is asked to move.
 
+use std::cell::RefCell;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use futures_util::future::OptionFuture;
+use anyhow::{Context, anyhow};
+use futures_util::future::{LocalBoxFuture, OptionFuture};
 use livejoin_progress::Version;
 use serde_json::{Map, json};
 use tokio_tungstenite::tungstenite;
 
 use super::tab::Disconnect;
 use super::{Session, SessionHandle};
-use crate::client::{Attempt, GatewayOrder, GatewaySocket, TabOptions, sign_token};
+use crate::client::{Attempt, GatewayOrder, GatewaySocket, TabOptions, race_handshakes, sign_token};
 use crate::workload::TabAction;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -22,43 +24,64 @@ struct Connection {
     gateway_index: usize,
 }
 
+type Handshakes<'a> = LocalBoxFuture<'a, Result<Connection, Duration>>;
+
 impl SessionHandle {
     /// Keeps tab `tab_index` connected until the task is aborted.
     pub(super) async fn run_tab(self, tab_index: usize) {
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
-        let mut order = GatewayOrder::default();
+        let order = RefCell::new(GatewayOrder::default());
+        // The handshakes that began while the previous socket was open.
+        let mut successor = None;
         loop {
             while self.is_tab_idle(tab_index) {
                 wakeup.notified().await;
             }
-            let attempt = order.take_attempt(&self.primary.endpoints.gateway_urls);
-            let cause = match Box::pin(self.attempt_connection(tab_index, attempt, Duration::ZERO)).await {
-                Some(connection) => {
-                    self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
-                    self.serve_connection(tab_index, connection, &mut order).await
+            let handshakes =
+                successor.take().unwrap_or_else(|| self.start_handshakes(tab_index, &order, Duration::ZERO));
+            let connection = match handshakes.await {
+                Ok(connection) => connection,
+                Err(delay) => {
+                    tokio::time::sleep(delay).await;
+                    continue;
                 }
-                None => Disconnect::Failed,
             };
-            order.is_move_requested = false;
-            match cause {
-                Disconnect::Failed => tokio::time::sleep(order.record_failure()).await,
-                Disconnect::TimedOut => tokio::time::sleep(order.record_timeout()).await,
-                Disconnect::Replaced => order = GatewayOrder::default(),
-                Disconnect::Scheduled => {}
+            self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
+            let cause = self.serve_connection(tab_index, connection, &order, &mut successor).await;
+            successor.take_if(|_| cause != Disconnect::TimedOut);
+            order.borrow_mut().is_move_requested = false;
+            let delay = match cause {
+                Disconnect::Failed => order.borrow_mut().record_failure(),
+                Disconnect::TimedOut => order.borrow_mut().record_timeout(),
+                Disconnect::Replaced => {
+                    order.take();
+                    continue;
+                }
+                Disconnect::Scheduled => continue,
+            };
+            if successor.is_none() {
+                tokio::time::sleep(delay).await;
             }
         }
     }
 
-    async fn attempt_connection(&self, tab_index: usize, attempt: Attempt, delay: Duration) -> Option<Connection> {
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+    fn start_handshakes<'a>(
+        &'a self,
+        tab_index: usize,
+        order: &'a RefCell<GatewayOrder>,
+        delay: Duration,
+    ) -> Handshakes<'a> {
+        let connect = async move |attempt| self.attempt_connection(tab_index, attempt).await;
+        Box::pin(race_handshakes(order, &self.primary.endpoints.gateway_urls, delay, connect))
+    }
+
+    async fn attempt_connection(&self, tab_index: usize, attempt: Attempt) -> anyhow::Result<Connection> {
         let is_pinned = self.get_antagonist().is_some_and(|plan| plan.action == TabAction::Connect);
         let gateway_index = if is_pinned { 0 } else { attempt.url_index };
         let url = &self.primary.endpoints.gateway_urls[gateway_index];
-        let outcome = self.connect_tab(tab_index, url, attempt).await;
-        let socket = outcome.map_err(|error| self.handle_connect_error(tab_index, error.context(url.clone()))).ok()?;
-        Some(Connection { socket, gateway_index })
+        let outcome = self.connect_tab(tab_index, url, attempt).await.with_context(|| url.clone());
+        let socket = outcome.inspect_err(|error| self.handle_connect_error(tab_index, error))?;
+        Ok(Connection { socket, gateway_index })
     }
 
     /// Only an antagonist's tab waits without a connection while it has no subscription.
@@ -67,13 +90,13 @@ impl SessionHandle {
         tab.is_antagonist && !tab.has_subscriptions()
     }
 
-    fn handle_connect_error(&self, tab_index: usize, error: anyhow::Error) {
+    fn handle_connect_error(&self, tab_index: usize, error: &anyhow::Error) {
         let Session { checker, viewers, last_connect_error, .. } = &mut *self.borrow_session();
         if let Some(tungstenite::Error::Http(response)) = error.downcast_ref() {
             let cause = format!("status {}", response.status().as_u16());
             viewers.tabs[tab_index].handle_connection_refusal(&cause, checker, self.clock.get_time_us());
         }
-        *last_connect_error = Some(error);
+        *last_connect_error = Some(anyhow!("{error:#}"));
     }
 
     async fn connect_tab(
@@ -111,21 +134,18 @@ impl SessionHandle {
         GatewaySocket::connect(gateway_url, &token, options, round_count, None).await
     }
 
-    /// Serves `connection`, and those that the tab moves to.
-    async fn serve_connection(&self, tab_index: usize, connection: Connection, order: &mut GatewayOrder) -> Disconnect {
+    /// Serves `connection`, and those that the tab moves to. `successor` runs during a move, or once a heartbeat is overdue.
+    async fn serve_connection<'a>(
+        &'a self,
+        tab_index: usize,
+        connection: Connection,
+        order: &'a RefCell<GatewayOrder>,
+        successor: &mut Option<Handshakes<'a>>,
+    ) -> Disconnect {
         let Connection { mut socket, gateway_index } = connection;
         self.borrow_session().viewers.tabs[tab_index].gateway_index = gateway_index;
-        // The handshake of a move, during which `socket` still delivers.
-        let mut successor = None;
         // The previous socket, which keeps the tab's views open until it has resumed.
         let mut predecessor = None;
-        let start_move = |order: &mut GatewayOrder, delay| {
-            Box::pin(self.attempt_connection(
-                tab_index,
-                order.take_attempt(&self.primary.endpoints.gateway_urls),
-                delay,
-            ))
-        };
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
         let mut sent_sync_version = None;
         let cause = loop {
@@ -155,29 +175,33 @@ impl SessionHandle {
                 },
             };
             let tab = &mut self.borrow_session().viewers.tabs[tab_index];
+            let mut order_state = order.borrow_mut();
             match handshake_outcome {
-                Some(Some(Connection { socket: next_socket, gateway_index })) => {
+                Some(Ok(connection)) if socket.is_heartbeat_overdue() => {
+                    *successor = Some(Box::pin(std::future::ready(Ok(connection))));
+                    break Disconnect::TimedOut;
+                }
+                Some(Ok(Connection { socket: next_socket, gateway_index })) => {
                     predecessor = Some(Box::new(std::mem::replace(&mut socket, next_socket)));
-                    successor = None;
+                    *successor = None;
                     sent_sync_version = None;
-                    order.is_move_requested = false;
+                    order_state.is_move_requested = false;
                     tab.gateway_index = gateway_index;
                     tab.client.handle_disconnect();
                 }
-                Some(None) => {
-                    let delay = order.record_failure();
-                    successor = Some(start_move(order, delay));
-                }
+                Some(Err(delay)) => *successor = Some(self.start_handshakes(tab_index, order, delay)),
                 None => {}
             }
             if let Some(route) = tab.client.route.take() {
-                order.set_route(route);
+                order_state.set_route(route);
             }
-            if order.is_move_requested && successor.is_none() {
-                successor = Some(start_move(order, Duration::ZERO));
+            if order_state.is_move_requested || (socket.is_heartbeat_overdue() && order_state.count_rounds() == 0) {
+                successor.get_or_insert_with(|| self.start_handshakes(tab_index, order, Duration::ZERO));
+            } else if successor.take().is_some() {
+                order_state.restore_route();
             }
             if tab.client.get_current_version().is_some() {
-                order.record_success();
+                order_state.record_success();
                 drop(predecessor.take());
             }
         };
