@@ -20,6 +20,8 @@ pub(crate) type VariableSet = BTreeSet<Variable>;
 pub(crate) struct Variables {
     pub infos: Vec<VariableInfo>,
     pub parameter_count: usize,
+    /// Those that the conditions of policies define.
+    pub policy_variables: VariableSet,
 }
 
 impl Variables {
@@ -31,7 +33,11 @@ impl Variables {
     /// Creates a variable with the name and type of `variable`.
     pub fn copy_variable(&mut self, variable: Variable) -> Variable {
         let VariableInfo { name, data_type } = self.get_info(variable).clone();
-        self.create_variable(name, data_type)
+        let copy = self.create_variable(name, data_type);
+        if self.policy_variables.contains(&variable) {
+            self.policy_variables.insert(copy);
+        }
+        copy
     }
 
     pub fn get_info(&self, variable: Variable) -> &VariableInfo {

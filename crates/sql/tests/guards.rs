@@ -741,3 +741,30 @@ fn check_the_keys_of_set_functions_and_full_joins() {
         assert!(!is_accepted(statement), "{statement}");
     }
 }
+
+#[test]
+fn accept_a_guarded_query_whose_policy_reads_an_unjoined_table() {
+    let compile = |policy: &str, condition: &str| {
+        let schema_sql = format!(
+            "{SCHEMA}; CREATE TABLE settings (id int PRIMARY KEY, shows_drafts boolean);
+            CREATE TABLE issues (id int PRIMARY KEY, author_id text, is_draft boolean);
+            ALTER TABLE issues ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON issues USING ({policy})"
+        );
+        let queries_sql = format!(
+            "-- name: result\n-- allow: is_member\nSELECT id FROM issues WHERE author_id = :author AND ({condition});
+            -- name: is_member\nSELECT 1 {MEMBERS} AND user_id = :author"
+        );
+        let config_toml = Some("[row_level_security]\nrole = 'authenticated'".to_owned());
+        Application::compile(&ApplicationSource { schema_sql, queries_sql, config_toml }, None).err()
+    };
+    for condition in [
+        "NOT is_draft OR (SELECT shows_drafts FROM settings WHERE id = 1)",
+        "NOT EXISTS (SELECT FROM settings WHERE NOT shows_drafts)",
+        "NOT is_draft OR id = ANY(ARRAY(SELECT id FROM settings))",
+        "id NOT IN (SELECT id FROM settings WHERE shows_drafts)",
+    ] {
+        assert_eq!(compile(condition, "true").map(|error| error.to_string()), None, "{condition}");
+        let error = compile(condition, "EXISTS (SELECT FROM settings WHERE id = :other)");
+        assert!(error.is_some_and(|error| error.to_string().contains("does not join")), "{condition}");
+    }
+}

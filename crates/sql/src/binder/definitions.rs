@@ -181,7 +181,9 @@ impl<'a> Binder<'a> {
             ));
             let context = self.create_parsed_context(self.inlining.context.view_owner);
             let description = format!("the policies of table \"{}\"", relation.key);
+            let first_index = self.variables.infos.len() as u32;
             self.inline_definition(description, context, |binder| binder.bind_policies(policies, relation, from))?;
+            self.variables.policy_variables.extend((first_index..self.variables.infos.len() as u32).map(Variable));
         }
         let is_denied = |name: &String| readable_columns.as_ref().is_some_and(|names| !names.contains(name));
         for column in from.namespace.columns.iter().filter(|column| is_denied(&column.name)) {

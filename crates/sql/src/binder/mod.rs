@@ -373,7 +373,11 @@ impl<'a> Binder<'a> {
             schema,
             user_types,
             settings: SettingsBinder::new(schema.settings.clone()),
-            variables: Variables { parameter_count: parameters.len(), infos: parameters },
+            variables: Variables {
+                parameter_count: parameters.len(),
+                infos: parameters,
+                policy_variables: VariableSet::new(),
+            },
             collations: CollationResolver::new(&schema.collations),
             clock: ClockUses::default(),
             whole_rows: WholeRows::default(),

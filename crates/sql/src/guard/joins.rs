@@ -15,9 +15,12 @@ use crate::relation::{Block, Item, TableReference, VariableSet};
 use crate::scalar::{ScalarExt, split_conjunction, strip_is_true};
 use crate::window::WindowFunction;
 
-/// Returns the tables that are joined to none of the `tested` parameters and claims of a guarded `statement`.
+/// Returns the tables that are joined to none of the `tested` parameters and claims of a guarded `statement`. Omits those that a
+/// policy reads: it has no parameter, and only removes rows of its own table.
 pub(super) fn list_unjoined_tables(statement: &BoundStatement, tested: VariableSet) -> Vec<&TableReference> {
-    analyze_statement(statement, tested, false)
+    let mut tables = analyze_statement(statement, tested, false);
+    tables.retain(|table| table.list_outputs().is_disjoint(&statement.variables.policy_variables));
+    tables
 }
 
 /// Returns the tables that no claim restricts, in a `statement` without a guard. Its own conditions can act as one.
