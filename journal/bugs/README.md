@@ -445,7 +445,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | E4 | fixed | [the default `sslmode` took rows from an unverified server](E4-unverified-postgres.md) |
 | E5 | fixed | [casts and parameters ignored `array_nulls = off`](E5-array-nulls.md) |
 | E8 | fixed | [three equivalences rested on samples](E8-sampled-equivalence.md) |
-| E6 | **partly fixed** | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
+| E6 | fixed | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
 | E11 | fixed | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
@@ -618,7 +618,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T503 | fixed | [a lock on the row type of a function stopped all queries](T503-locked-row-type.md) |
 | T504 | fixed | [renamed labels of an enum applied to earlier versions](T504-enum-labels-without-revision.md) |
 | T401 | fixed | [`schema.sql` bound a view or policy against the end of the file](T401-definitions-bound-at-end-of-file.md) |
-| T402 | **partly fixed** | [`schema.sql` still skipped statements that change access](T402-skipped-statements-changed-access.md) |
+| T402 | fixed | [`schema.sql` still skipped statements that change access](T402-skipped-statements-changed-access.md) |
 | T701 | fixed | [the fixes of T403 to T405 refused safe guards and queries](T701-safe-guards-are-refused.md) |
 | T702 | fixed | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
 | T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
@@ -643,6 +643,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 | T1501 | **open** | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
+| T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 
 ## Without a number
 

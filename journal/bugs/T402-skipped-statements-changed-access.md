@@ -12,9 +12,9 @@ are recorded, and a signature that matches no overload is ignored only if it pro
 
 `\connect` resets the session, and is refused after an object. A query whose text could use such an operator or overload is refused at the deploy.
 
-**Still open.** The SQL of a declared filter is not checked, and without a subscriber role neither are the definitions nor `\connect`.
-The expected failure is `refuse_a_view_with_a_user_defined_operator_without_a_subscriber_role`.
+Without a subscriber role, the same check refuses only the queries that use such a view or function. A query with a declared filter counts as using each operator of a filter.
+So does a `\connect` between objects, for the definitions after it.
 
-**Test.** `schema_files.rs`: both generators, and `refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber_role`.
+**Test.** `schema_files.rs`: both generators, and `refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber_role`; `refuse_only_the_queries_that_could_use_a_user_defined_operator_without_a_subscriber_role`.
 
 **Cost.** With a subscriber role, a user-defined `=` refuses a file whose later definitions compare anything, unless an operand has a composite type or one of an extension.

@@ -10,5 +10,5 @@
 
 **Test.** `refuse_an_ordered_sum_of_floats`.
 
-**Still open,** as a part of E6: a sum over `unnest` of a sorted array, or of a correlated subquery over sorted rows, is accepted. The expected failure is
-`refuse_a_sum_of_floats_over_the_elements_of_a_sorted_array`.
+**The rest of E6.** The elements of a sorted array, and a subquery that is correlated with sorted rows, now count as sorted too. The order of a stored array, of `VALUES` and of `generate_series`
+does not: their sums are exact, as [documented](../../docs/reference/types.md). The test is `refuse_a_sum_of_floats_over_the_elements_of_a_sorted_array`.

@@ -22,7 +22,11 @@ use crate::source::{
     parse_config, strip_byte_order_mark,
 };
 use crate::time_zones::add_library_zones;
+use crate::tokens::tokenize_without_whitespace;
 use crate::type_name::collect_enum_types;
+
+/// What a client's filter can apply to a declared field.
+const FILTER_OPERATORS: &str = "= <> < <= > >= ILIKE";
 
 #[derive(Clone, Debug)]
 pub struct Application {
@@ -163,7 +167,10 @@ impl Application {
                 )));
             }
         }
-        for text in split_queries(application.get_queries_sql()).expect("the queries were split before") {
+        for mut text in split_queries(application.get_queries_sql()).expect("the queries were split before") {
+            if text.template.is_some() {
+                text.tokens.extend(tokenize_without_whitespace(FILTER_OPERATORS).expect("the operators are SQL"));
+            }
             let result = file.check_query(text.tokens, &application.schema.definitions, text.location);
             errors.extend(
                 result.err().map(|error| error.attach_source(QUERIES_FILE_NAME, application.get_queries_sql())),

@@ -550,6 +550,10 @@ fn refuse_an_ordered_sum_of_floats() {
         ("SELECT avg(x * 2) FROM (SELECT x + 1 AS x FROM ($sorted LIMIT 10) s) t", true),
         ("SELECT sum(x) OVER () FROM ($sorted) s", true),
         ("SELECT sum(x) FROM (($sorted) UNION ALL SELECT 1) s", true),
+        ("SELECT sum(x) FROM unnest((SELECT array_agg(id::float8 ORDER BY id) FROM issues)) x", true),
+        ("SELECT sum(y) FROM (SELECT array_agg(x) AS list FROM ($sorted) s) t, unnest(list) y", true),
+        ("SELECT sum((SELECT max(id)::float8 FROM issues WHERE team_id = x)) FROM ($sorted) s", true),
+        ("SELECT sum(x) FROM unnest(ARRAY(SELECT id::float8 FROM issues)) x", false),
         ("SELECT sum(x::numeric) FROM ($sorted) s", false),
         ("SELECT sum(id * ($sorted LIMIT 1)) FROM issues", false),
         ("SELECT sum(x) FROM issues, LATERAL ($sorted FETCH FIRST ROW ONLY) s", false),
@@ -650,7 +654,6 @@ fn accept_a_sum_of_floats_with_the_first_row_of_a_sorted_function() {
 }
 
 #[test]
-#[should_panic(expected = "E6: ")]
 fn refuse_a_sum_of_floats_over_the_elements_of_a_sorted_array() {
     let result = compile_statement("SELECT sum(x) FROM unnest(ARRAY(SELECT id::float8 FROM issues ORDER BY id)) x");
     assert!(result.is_err(), "E6: the order of an array is not followed");
@@ -936,4 +939,31 @@ fn match_the_directory_checksum_of_an_earlier_release() {
     // `0a24ba4` has stored this for `directory`. A later deploy through the API has kept it.
     application.writer_state.directory_checksum = Some(441_517_303_906_367_373);
     assert_eq!(list_matches(&application), [true, false, false]);
+}
+
+#[test]
+fn refuse_only_the_queries_that_could_use_a_user_defined_operator_without_a_subscriber_role() {
+    let schema_sql = "CREATE TABLE issues (id int PRIMARY KEY, team_id int, title varchar);
+        CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = is_equal);
+        CREATE VIEW drafts AS SELECT id FROM issues WHERE title = 'draft';
+        CREATE VIEW titles AS SELECT title FROM issues;
+        CREATE FUNCTION is_draft(title varchar) RETURNS boolean RETURN title = 'draft';";
+    for (query, is_refused) in [
+        ("SELECT id FROM drafts", true),
+        ("SELECT id FROM issues WHERE is_draft(title)", true),
+        ("-- filter: title = title\nSELECT id FROM issues WHERE :filter", true),
+        ("SELECT title FROM titles", false),
+    ] {
+        let error = compile_files(schema_sql, &format!("-- name: result\n{query}"), None).err();
+        let message = error.map(|it| it.to_string());
+        assert_eq!(
+            message.as_ref().map(|it| it.contains("operator =")),
+            is_refused.then_some(true),
+            "{query}: {message:?}"
+        );
+    }
+    let schema_sql =
+        format!("{schema_sql}\n\\connect other\nCREATE OR REPLACE VIEW titles AS SELECT title FROM issues");
+    let error = compile_files(&schema_sql, "-- name: result\nSELECT title FROM titles", None).err();
+    assert!(error.is_some_and(|error| error.to_string().contains("\\connect")));
 }

@@ -57,14 +57,6 @@ fn refuse_a_table_without_a_grant_to_a_role_that_has_a_name_of_supabase() {
 }
 
 #[test]
-#[should_panic(expected = "T402: ")]
-fn refuse_a_view_with_a_user_defined_operator_without_a_subscriber_role() {
-    let statements = "CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = is_equal);
-        CREATE VIEW drafts AS SELECT id FROM issues WHERE title = 'draft'";
-    assert!(!is_accepted(statements, "SELECT id FROM drafts", "", "operator"), "T402: the built-in operator is used");
-}
-
-#[test]
 #[should_panic(expected = "T901: ")]
 fn accept_a_grant_on_a_function_that_was_declared_with_the_type_of_a_column() {
     let statements = "CREATE FUNCTION f(id issues.id%TYPE) RETURNS int RETURN 1;

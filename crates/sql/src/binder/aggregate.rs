@@ -133,6 +133,9 @@ impl ExpressionBinder<'_, '_> {
         });
         let collation = collation.map_err(attach_location(location))?;
         let output = binder.define_aggregate_output(syntax.name, data_type, argument.as_ref());
+        let has_sorted_input = argument.as_ref().is_some_and(|argument| binder.is_sorted_value(argument));
+        let is_sorted =
+            function.depends_on_order() && (has_sorted_input || syntax.is_distinct || !syntax.order_by.is_empty());
         let aggregate =
             Aggregate { output, function, argument, is_distinct: syntax.is_distinct, filter, collation, order };
         let mut existing_aggregates = aggregation.aggregates.iter();
@@ -142,6 +145,7 @@ impl ExpressionBinder<'_, '_> {
             aggregation.aggregates.push(aggregate);
             output
         });
+        binder.sorted_columns.extend(is_sorted.then_some(output));
         Ok(binder.variables.build_reference(output))
     }
 }

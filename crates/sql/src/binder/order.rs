@@ -29,7 +29,7 @@ impl Binder<'_> {
         order
     }
 
-    /// Returns whether `value` reads a column of a subquery that has `ORDER BY`.
+    /// Returns whether `value` reads a column of a subquery that has `ORDER BY`, or an element of an aggregate that has one.
     pub(super) fn is_sorted_value(&self, value: &Scalar) -> bool {
         !self.sorted_columns.is_empty() && !value.list_variables().is_disjoint(&self.sorted_columns)
     }

@@ -70,6 +70,7 @@ impl Binder<'_> {
             let element_type = array.data_type.get_element_type().expect("a column of a set is an array");
             let variable = self.variables.create_variable(name, element_type.clone());
             self.collations.define_element(variable, &array).map_err(attach_location(location))?;
+            self.inherit_sorting(variable, &array);
             // Later passes of the binder visit the expressions of a `Map`.
             let array = self.define_column(&mut from.block, "array", array);
             columns.push((variable, self.variables.build_reference(array)));

@@ -117,7 +117,11 @@ impl ExpressionBinder<'_, '_> {
         let query = self.binder.bind_query(query, self.scope)?;
         let column = self.get_only_column(&query)?;
         self.binder.subquery_names.extend(location.map(|location| (location, query.columns[0].name.clone())));
-        self.add_subquery(Item::MaxOneRow(query.block).into());
+        let subquery = Item::MaxOneRow(query.block);
+        if !subquery.list_free_variables().is_disjoint(&self.binder.sorted_columns) {
+            self.binder.sorted_columns.insert(column);
+        }
+        self.add_subquery(subquery.into());
         Ok(self.binder.variables.build_reference(column))
     }
 
@@ -135,6 +139,7 @@ impl ExpressionBinder<'_, '_> {
         let AggregateCall { function, argument, data_type } =
             resolve_aggregate("array_agg", vec![element]).map_err(attach_location(location))?;
         let output = self.binder.define_aggregate_output("array", data_type, argument.as_ref());
+        argument.iter().for_each(|argument| self.binder.inherit_sorting(output, argument));
         let order = query.order.unwrap_or_default();
         let aggregates =
             vec![Aggregate { output, function, argument, is_distinct: false, filter: None, collation, order }];

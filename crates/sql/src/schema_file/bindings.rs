@@ -102,6 +102,7 @@ impl Changes {
                     format!("operator {symbol}")
                 }
                 Effect::Cast => "cast".to_owned(),
+                Effect::Connection => bail!(*location, "\\connect is not supported between objects; remove it"),
                 _ => continue,
             };
             let line = binding.location.line;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
-    ColumnAddition, Definitions, FunctionDefinition, ObjectName, Policy, Restriction, Subscriber, ViewDefinition,
-    truncate_name,
+    ColumnAddition, Definitions, FunctionDefinition, ObjectName, Policy, RelationProblem, Restriction, Subscriber,
+    ViewDefinition, truncate_name,
 };
 use sqlparser::tokenizer::{Location, Token};
 
@@ -422,27 +422,46 @@ impl DeclaredDefinitions {
             };
             bail!(statement.location, "{cause}");
         }
+        let views = self.views.values().map(|it| &it.binding);
+        // The binder reads neither a function with a problem nor a policy for writes.
+        let bodies = self.functions.values().filter(|it| it.definition.problem.is_none()).map(|it| &it.binding);
+        let policies = self.policies.iter().filter(|it| it.definition.is_for_select).map(|it| &it.binding);
+        views.chain(bodies).chain(policies).try_for_each(|binding| self.check_binding(binding, definitions, scope))
+    }
+
+    /// Without a subscriber role, what fails [`Self::check_binding`] refuses only the queries that use it.
+    fn add_binding_problems(&self, definitions: &mut Definitions, scope: NameScope<'_>) {
+        let find_problem = |binding| {
+            let error = self.check_binding(binding, definitions, scope).err()?;
+            Some(format!("at line {} of schema.sql, {}", error.location.line, error.message))
+        };
+        let view_problems = self.views.values().zip(&definitions.views).filter_map(|(declared, view)| {
+            let problem = find_problem(&declared.binding)?;
+            Some(RelationProblem { relation: view.name.clone(), policy_name: None, problem })
+        });
+        let view_problems = Vec::from_iter(view_problems);
+        let function_problems = Vec::from_iter(self.functions.values().map(|it| find_problem(&it.binding)));
+        definitions.relation_problems = view_problems;
+        for (function, problem) in definitions.functions.iter_mut().zip(function_problems) {
+            function.problem = function.problem.take().or(problem);
+        }
+    }
+
+    fn check_binding(&self, binding: &Binding, definitions: &Definitions, scope: NameScope<'_>) -> Result<()> {
         let functions = self.functions.iter().zip(&definitions.functions);
         let functions = Vec::from_iter(functions.map(|((id, it), function)| (id, function, it.binding.location)));
         let is_declared =
             |name: &str| self.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema && it.name == name);
-        let views = self.views.values().map(|it| &it.binding);
-        // The binder reads neither a function with a problem nor a policy for writes.
-        let bodies = self.functions.values().filter(|it| it.definition.problem.is_none()).map(|it| &it.binding);
-        let policies = self.policies.iter().filter(|it| it.definition.is_for_select);
-        for binding in views.chain(bodies).chain(policies.map(|it| &it.binding)) {
-            self.changes.check_skipped_statements(binding, is_declared)?;
-            binding.check_calls(&functions, &self.changes)?;
-            binding.check_types(scope)?;
-            let location = binding.location;
-            for ObjectId { kind, schema_name, name, .. } in &binding.objects {
-                if let Some(other) = self.find_visible(*kind, name, scope).filter(|it| it.schema_name != *schema_name) {
-                    bail!(
-                        location,
-                        "here \"{name}\" is in schema \"{schema_name}\", but at the end of the file in \"{}\"; qualify it",
-                        other.schema_name
-                    );
-                }
+        self.changes.check_skipped_statements(binding, is_declared)?;
+        binding.check_calls(&functions, &self.changes)?;
+        binding.check_types(scope)?;
+        for ObjectId { kind, schema_name, name, .. } in &binding.objects {
+            if let Some(other) = self.find_visible(*kind, name, scope).filter(|it| it.schema_name != *schema_name) {
+                bail!(
+                    binding.location,
+                    "here \"{name}\" is in schema \"{schema_name}\", but at the end of the file in \"{}\"; qualify it",
+                    other.schema_name
+                );
             }
         }
         Ok(())
@@ -489,7 +508,10 @@ impl DeclaredDefinitions {
             let later_addition_count = self.changes.count_later_additions(binding);
             definitions.functions.push(FunctionDefinition { name, owner, later_addition_count, ..function.clone() });
         }
-        let Some(subscriber) = subscriber else { return Ok(definitions) };
+        let Some(subscriber) = subscriber else {
+            self.add_binding_problems(&mut definitions, scope);
+            return Ok(definitions);
+        };
         self.access_errors.first().cloned().map_or_else(|| self.check_bindings(&definitions, scope), Err)?;
         let has_privileges = !SUPABASE_ROLES.contains(&subscriber.role.as_str())
             || self.privileges.has_changes

@@ -124,6 +124,8 @@ impl SchemaFile {
         {
             let message = "\\connect is supported only before the first table, view, function and privilege; remove it";
             self.definitions.access_errors.push(SqlError::new(location, message));
+            let statement = skipped::SkippedStatement { location, effect: skipped::Effect::Connection };
+            self.definitions.changes.skipped_statements.push(statement);
         }
         let statements = ["COMMIT", "RESET SESSION AUTHORIZATION", "RESET ROLE", "RESET ALL"];
         statements.into_iter().try_for_each(|sql| self.apply_statement(Cursor::new(&tokenize_without_whitespace(sql)?)))

@@ -45,6 +45,8 @@ pub(super) enum Effect {
     Cast,
     /// A role becomes a member of `pg_database_owner`.
     DatabaseOwner,
+    /// `\connect` after an object, which may be in another database than the later statements.
+    Connection,
     /// A function runs at each later statement.
     EventTrigger,
     Unknown,
