@@ -10,7 +10,7 @@ use crate::circuit::Resources;
 
 /// Most streams of a large schema are empty, and an arrangement takes about 1 KiB even then.
 pub(crate) struct EmptyInput {
-    /// The layout at the start of the load.
+    /// Has the readable columns.
     pub layout: Arc<Layout>,
     pub version: Version,
     pub oldest_position: u64,
@@ -19,10 +19,8 @@ pub(crate) struct EmptyInput {
 }
 
 impl EmptyInput {
-    /// The arrangement has the columns of the load, and the indexes of `current_layout`.
-    pub fn into_arrangement(self, input: InputId, current_layout: &Layout, resources: &Resources) -> Arrangement {
+    pub fn into_arrangement(self, input: InputId, resources: &Resources) -> Arrangement {
         let mut arrangement = Arrangement::new(self.layout);
-        arrangement.replace_indexes(current_layout);
         arrangement.finish_load(self.version, self.oldest_position);
         if let Some(is_complete) = self.is_base_complete {
             arrangement.attach_base(Residency::new(input, is_complete, resources.shared_residency.clone()));

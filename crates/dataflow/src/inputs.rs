@@ -17,13 +17,6 @@ use crate::storage::UnmergedChanges;
 use crate::tuple::Source;
 use crate::{DataflowError, Limits};
 
-/// The layout with which an input was loaded.
-struct LoadedLayout<'a> {
-    input: InputId,
-    layout: &'a Layout,
-    is_stored: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct Inputs {
     /// Keys into [`Resources::arrangements`].
@@ -31,10 +24,6 @@ pub(crate) struct Inputs {
     /// The loaded inputs that get an arrangement at their first use.
     empty_inputs: BTreeMap<InputId, EmptyInput>,
     layouts: FxHashMap<InputKind, Arc<Layout>>,
-    /// The arrangements that are loaded beside those of `arrangements`, to replace them.
-    replacements: FxHashMap<InputId, usize>,
-    /// The columns that remain of each stored input after an application has read fewer: its base drops the others.
-    narrowed_layouts: FxHashMap<InputId, Arc<Layout>>,
     /// The inputs whose indexes still follow an earlier application.
     unindexed_inputs: Vec<InputId>,
     compactor: Compactor,
@@ -58,33 +47,29 @@ pub(crate) fn merge_layouts<'a>(programs: impl Iterator<Item = &'a Program>) -> 
 }
 
 impl Inputs {
-    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>, resources: &Resources) {
+    /// Each input that `programs` read loses the other columns. Any other input keeps all, since it may be read again.
+    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>, resources: &mut Resources) {
+        self.apply_staged_changes(resources);
         self.layouts = merge_layouts(programs);
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
-        let stored_inputs = self.iter_loaded_layouts(resources).filter(|it| it.is_stored);
-        let narrowed_layouts = stored_inputs.filter_map(|LoadedLayout { input, layout, .. }| {
-            let previous = self.get_readable_layout(input, layout);
-            let layout = self.get_layout(input);
-            (previous.has_columns_of(&layout) && !layout.has_columns_of(previous)).then_some((input, layout))
-        });
-        self.narrowed_layouts.extend(narrowed_layouts.collect::<Vec<_>>());
-    }
-
-    /// Returns a layout whose columns all rows of `input` have, in memory and in its base.
-    fn get_readable_layout<'a>(&'a self, input: InputId, loaded_layout: &'a Layout) -> &'a Layout {
-        self.narrowed_layouts.get(&input).map_or(loaded_layout, Arc::as_ref)
-    }
-
-    fn iter_loaded_layouts<'a>(&'a self, resources: &'a Resources) -> impl Iterator<Item = LoadedLayout<'a>> {
-        let layouts = self.arrangements.iter().map(|(&input, &arrangement)| {
-            let arrangement = &resources.arrangements[arrangement];
-            LoadedLayout { input, layout: arrangement.get_layout(), is_stored: arrangement.residency.is_some() }
-        });
-        layouts.chain(self.empty_inputs.iter().map(|(&input, empty_input)| LoadedLayout {
-            input,
-            layout: &empty_input.layout,
-            is_stored: empty_input.is_base_complete.is_some(),
-        }))
+        // The streams of a table share their layouts. An entry keeps its key's address from being reused.
+        let mut intersections = FxHashMap::default();
+        let mut narrow_layout = |input: InputId, previous: &Arc<Layout>| {
+            let kind = InputKind::from_input(input);
+            let Some(layout) = self.layouts.get(&kind) else { return previous.clone() };
+            if previous.has_columns_of(layout) {
+                return layout.clone();
+            }
+            let create_entry = || (previous.clone(), Arc::new(layout.intersect_columns(previous)));
+            intersections.entry((kind, Arc::as_ptr(previous))).or_insert_with(create_entry).1.clone()
+        };
+        for (&input, &number) in &self.arrangements {
+            let arrangement = &mut resources.arrangements[number];
+            arrangement.narrow_layout(narrow_layout(input, arrangement.get_readable_layout()));
+        }
+        for (&input, empty_input) in &mut self.empty_inputs {
+            empty_input.layout = narrow_layout(input, &empty_input.layout);
+        }
     }
 
     pub fn find_arrangement(&self, input: InputId) -> Option<usize> {
@@ -99,16 +84,16 @@ impl Inputs {
 
     #[cold]
     fn expand_empty_input(&mut self, input: InputId, resources: &mut Resources) -> Option<usize> {
-        let arrangement = self.empty_inputs.remove(&input)?.into_arrangement(input, &self.get_layout(input), resources);
+        let arrangement = self.empty_inputs.remove(&input)?.into_arrangement(input, resources);
         let arrangement = resources.arrangements.insert(arrangement);
         self.arrangements.insert(input, arrangement);
         Some(arrangement)
     }
 
     /// Panics unless `input` is loading or loaded.
-    pub fn get_loaded_layout(&self, input: InputId, resources: &Resources) -> Arc<Layout> {
+    pub fn get_readable_layout(&self, input: InputId, resources: &Resources) -> Arc<Layout> {
         match self.find_arrangement(input) {
-            Some(arrangement) => resources.arrangements[arrangement].get_layout().clone(),
+            Some(arrangement) => resources.arrangements[arrangement].get_readable_layout().clone(),
             None => self.empty_inputs[&input].layout.clone(),
         }
     }
@@ -126,11 +111,9 @@ impl Inputs {
     }
 
     pub fn list_stale_inputs(&self, resources: &Resources) -> Vec<InputId> {
-        let is_stale = |it: &LoadedLayout| {
-            !self.get_readable_layout(it.input, it.layout).has_columns_of(&self.get_layout(it.input))
-        };
+        let is_stale = |it: &InputId| !self.get_readable_layout(*it, resources).has_columns_of(&self.get_layout(*it));
         let mut stale_inputs: Vec<_> =
-            self.iter_loaded_layouts(resources).filter(is_stale).map(|it| it.input).collect();
+            self.arrangements.keys().chain(self.empty_inputs.keys()).copied().filter(is_stale).collect();
         stale_inputs.sort_unstable();
         stale_inputs
     }
@@ -145,8 +128,8 @@ impl Inputs {
         let arrangements = program.inputs.iter().map(|definition| {
             let input = definition.kind.get_input(partition);
             let (arrangement, _) = self.find_loaded(input, resources)?;
-            let layout = self.get_readable_layout(input, resources.arrangements[arrangement].get_layout());
-            let has_columns = layout.has_columns_of(&definition.layout);
+            let has_columns =
+                resources.arrangements[arrangement].get_readable_layout().has_columns_of(&definition.layout);
             has_columns.then_some(arrangement).ok_or(DataflowError::StaleInput { input })
         });
         arrangements.collect()
@@ -154,35 +137,8 @@ impl Inputs {
 
     pub fn load_rows<'a>(&mut self, input: InputId, rows: impl Iterator<Item = Change<'a>>, resources: &mut Resources) {
         let arrangement = self.ensure_loading(input, resources);
-        self.insert_rows(arrangement, rows, resources);
-    }
-
-    fn insert_rows<'a>(
-        &mut self,
-        arrangement: usize,
-        rows: impl Iterator<Item = Change<'a>>,
-        resources: &mut Resources,
-    ) {
         rows.for_each(|row| self.stage_change(arrangement, None, row, resources));
         self.apply_staged_changes(resources);
-    }
-
-    pub fn load_replacement_rows<'a>(
-        &mut self,
-        input: InputId,
-        rows: impl Iterator<Item = Change<'a>>,
-        resources: &mut Resources,
-    ) {
-        let layout = self.get_layout(input);
-        let create_arrangement = || resources.arrangements.insert(Arrangement::new(layout));
-        let arrangement = *self.replacements.entry(input).or_insert_with(create_arrangement);
-        self.insert_rows(arrangement, rows, resources);
-    }
-
-    pub fn cancel_replacement(&mut self, input: InputId, resources: &mut Resources) {
-        if let Some(arrangement) = self.replacements.remove(&input) {
-            self.discard_arrangement(arrangement, resources);
-        }
     }
 
     /// Removes an arrangement that belongs to no input. Later steps free its rows.
@@ -190,10 +146,7 @@ impl Inputs {
         self.discarded_rows.push(resources.arrangements.remove(arrangement).into_rows());
     }
 
-    pub fn apply_replacement(&mut self, input: InputId) {
-        let arrangement = self.replacements.remove(&input).expect("the input has a replacement");
-        let previous = self.arrangements.insert(input, arrangement);
-        assert!(previous.is_none(), "input {input:?} must be dropped before it is replaced");
+    pub fn queue_index_update(&mut self, input: InputId) {
         self.unindexed_inputs.push(input);
     }
 
@@ -201,7 +154,7 @@ impl Inputs {
         let arrangement = self.ensure_loading(input, resources);
         if matches!(input, InputId::Stream(_)) && resources.arrangements[arrangement].get_row_count() == 0 {
             self.arrangements.remove(&input);
-            let layout = resources.arrangements.remove(arrangement).get_layout().clone();
+            let layout = resources.arrangements.remove(arrangement).get_readable_layout().clone();
             self.empty_inputs.insert(input, EmptyInput { layout, version, oldest_position, is_base_complete: None });
         } else {
             resources.arrangements[arrangement].finish_load(version, oldest_position);
@@ -227,12 +180,19 @@ impl Inputs {
         resources.arrangements[arrangement].start_merge()
     }
 
-    /// Discards about `update_count` of the oldest updates of `input`. Returns whether its history is empty.
-    pub fn compact_input(&mut self, input: InputId, update_count: usize, resources: &mut Resources) -> bool {
+    /// Discards about `update_count` of the oldest updates of `input`, and none above `through`. Returns whether its history is empty.
+    pub fn compact_input(
+        &mut self,
+        input: InputId,
+        update_count: usize,
+        through: Option<Version>,
+        resources: &mut Resources,
+    ) -> bool {
         self.apply_staged_changes(resources);
         let arrangement = self.ensure_arrangement(input, resources).expect("the input is loaded");
         let arrangement = &mut resources.arrangements[arrangement];
         if let Some(version) = arrangement.history.find_version_of_prefix(update_count) {
+            let version = through.map_or(version, |through| version.min(through));
             self.history_bytes -= self.compactor.compact_arrangement(arrangement, version);
         }
         arrangement.history.get_first_record_version().is_none()
@@ -260,7 +220,6 @@ impl Inputs {
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
         self.empty_inputs.remove(&input);
-        self.narrowed_layouts.remove(&input);
         if let Some(arrangement) = self.arrangements.remove(&input) {
             let arrangement = resources.arrangements.remove(arrangement);
             self.history_bytes -= arrangement.history.get_retained_bytes();
@@ -359,7 +318,9 @@ impl Inputs {
     pub fn update_indexes(&mut self, resources: &mut Resources, mut fuel: usize) {
         while let Some(&input) = self.unindexed_inputs.last().filter(|_| fuel > 0) {
             if let Some(arrangement) = self.find_arrangement(input) {
-                resources.arrangements[arrangement].replace_indexes(&self.get_layout(input));
+                let (layout, readable_layout) = (self.get_layout(input), self.get_readable_layout(input, resources));
+                let is_stale = !readable_layout.has_columns_of(&layout);
+                resources.arrangements[arrangement].replace_indexes(if is_stale { &readable_layout } else { &layout });
                 if !resources.arrangements[arrangement].build_indexes(&resources.hasher, &mut fuel) {
                     return;
                 }

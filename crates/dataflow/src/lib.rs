@@ -46,6 +46,7 @@ mod tests;
 mod tuple;
 mod view;
 
+pub use arrangement::WideningOutcome;
 pub use dataflow::{
     Dataflow, Hydration, HydrationId, HydrationState, LaneSize, PastPlans, PastView, PendingPlan, Statistics, ViewSize,
     WorkSample,

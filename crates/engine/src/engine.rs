@@ -245,7 +245,7 @@ impl Engine {
                     replica.apply_changes(&mut self.reader, input, VersionRange { previous, version }, &parts, now);
                 }
                 (ReaderEvent::Rewound { input, previous, version }, Some(replica)) => {
-                    replica.queue_rewind(input, VersionRange { previous, version }, now);
+                    replica.queue_rewind(&mut self.reader, input, VersionRange { previous, version }, now);
                 }
                 (ReaderEvent::Invalidated { input, cause }, Some(replica)) => {
                     replica.drop_input(&mut self.reader, &mut self.gateways, input, cause);
@@ -450,8 +450,7 @@ impl Engine {
             (has_plan_work || has_fetch_work || replica.can_apply_backlog() || replica.can_apply_deferred_records())
                 .then_some(now);
         replica.compact_history(now, committed, history_bytes_max);
-        let reload_deadline =
-            replica.reload_stale_inputs(reader, gateways, &self.config.memory_pool, now).then_some(now);
+        let reload_deadline = replica.replace_stale_inputs(reader, now);
         let input_deadline = replica.maintain_inputs(reader, &self.fetches, now);
         [step_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
     }

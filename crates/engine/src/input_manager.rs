@@ -22,8 +22,6 @@ use crate::ownership::Ownership;
 
 /// Bounds the time that one poll spends freeing rows.
 const RELEASE_COUNT_MAX: usize = 16;
-/// The number of inputs that are reloaded at a time after a deploy has added columns to them.
-const RELOAD_COUNT_MAX: usize = 4;
 /// The number of deferred inputs that start to load at a time, once no other load is active.
 const DEFERRED_LOAD_COUNT_MAX: usize = 4;
 
@@ -179,14 +177,16 @@ impl InputManager {
 
     pub fn handle_input_invalidated(&mut self, input: InputId) {
         self.record_change(input);
-        self.stale.remove(&input);
+        self.remove_stale_input(input);
         if self.ownership.contains(input) {
             self.loading.insert(input);
         }
     }
 
     pub fn set_stale_inputs(&mut self, inputs: impl IntoIterator<Item = InputId>) {
-        self.stale = inputs.into_iter().collect();
+        self.stale = inputs.into_iter().filter(|input| !self.reloading.contains(input)).collect();
+        // The deploy wakes all fetches, which then repeat their requests.
+        self.urgently_stale.clear();
     }
 
     pub fn expedite_reload(&mut self, input: InputId) {
@@ -218,9 +218,8 @@ impl InputManager {
         None
     }
 
-    /// Returns the next stale input for the caller to reload: those that fetches need, and a few others.
-    pub fn pop_stale_input(&mut self) -> Option<InputId> {
-        let has_room = self.reloading.len() < RELOAD_COUNT_MAX;
+    /// Returns the next stale input for the caller to reload: one that a fetch needs, or any other if it `has_room`.
+    pub fn pop_stale_input(&mut self, has_room: bool) -> Option<InputId> {
         let input = self.urgently_stale.pop().or_else(|| has_room.then(|| self.stale.pop_first())?)?;
         self.reloading.insert(input);
         Some(input)
@@ -251,8 +250,7 @@ impl InputManager {
             if dataflow.list_readers(input).is_empty() && !is_awaited(input) {
                 self.record_change(input);
                 self.leases.remove(&input);
-                self.stale.remove(&input);
-                self.reloading.remove(&input);
+                self.remove_stale_input(input);
                 reader.unfollow_input(input);
                 released_inputs.push(input);
             } else {
@@ -264,6 +262,12 @@ impl InputManager {
 
     pub fn get_next_expiration(&self) -> Option<Instant> {
         self.expirations.front().map(|(_, time)| *time)
+    }
+
+    fn remove_stale_input(&mut self, input: InputId) {
+        self.stale.remove(&input);
+        self.urgently_stale.retain(|other| *other != input);
+        self.reloading.remove(&input);
     }
 
     fn record_change(&mut self, input: InputId) {

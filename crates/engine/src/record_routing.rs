@@ -17,8 +17,6 @@ use crate::replica::EngineReplica;
 pub(crate) enum RecordKind {
     /// Changes that the reader has just delivered.
     New,
-    /// Changes that arrived during the load of a replacement.
-    Replayed,
     /// The changes that an input has kept while it was passive.
     Kept,
     /// It has no parts.
@@ -50,7 +48,7 @@ impl EngineReplica {
         }
         match kind {
             RecordKind::New => return false,
-            RecordKind::Replayed | RecordKind::Kept => self.backlog.queue_changes(input, range, parts),
+            RecordKind::Kept => self.backlog.queue_changes(input, range, parts),
             RecordKind::Rewind => self.backlog.queue_rewind(input, range),
         }
         true
@@ -78,7 +76,7 @@ impl EngineReplica {
         let Self { backlog, dataflow, .. } = self;
         let changes = match (kind, parts) {
             (RecordKind::Rewind, _) => None,
-            (RecordKind::New | RecordKind::Replayed, [part]) if backlog.is_record_large(part.len()) => return false,
+            (RecordKind::New, [part]) if backlog.is_record_large(part.len()) => return false,
             (_, [part]) if backlog.can_defer(part.len()) => Some(part.clone()),
             _ => return false,
         };

@@ -1,204 +1,234 @@
-//! Reloads an input that lacks a column of the application, while its current rows keep serving the other queries.
+//! Adds the columns that a deploy reads to a loaded input, without ending its views.
 //!
-//! A *replacement* is a snapshot of the input at its frontier, and a copy of every record that the input receives from
-//! then on. Once the snapshot is in memory or on disk, one poll drops the input, applies the snapshot and queues the records.
-//! Those are the events of an ordinary reload as of that frontier, so the result is as exact. The input's views end at
-//! that point, and their fetches find it loaded.
+//! A *replacement* reads a snapshot of the input at its frontier. The dataflow widens the rows in memory with it, and the store
+//! writes it beside the current base, which it then replaces. The input receives its records as usual throughout.
 //!
-//! A replacement needs room for a second copy of the input. Where that is lacking, the input is dropped first.
+//! A rewind of the input starts the replacement again, since it restores rows that lack the columns. A stored input needs room
+//! for a second base. Where that is lacking, the input is dropped and loaded again.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_data::{ChangeReader, InputId};
-use livejoin_dataflow::StoredLayout;
+use livejoin_dataflow::{StoredLayout, WideningOutcome};
 use livejoin_progress::{Frontiers, Version};
-use livejoin_protocol::view::EndCause;
 use livejoin_reader::{InvalidationCause, LogReader, SnapshotId, SnapshotOutcome};
-use livejoin_store::BaseVersion;
+use livejoin_store::{BaseVersion, ReplacementBase};
 
-use crate::backlog::VersionRange;
-use crate::gateways::Gateways;
 use crate::input_manager::create_source;
-use crate::record_routing::RecordKind;
-use crate::replica::EngineReplica;
+use crate::load::LoadLevel;
+use crate::replica::{EngineReplica, STEP_ROW_COUNT};
 
-/// The memory that a kept record takes besides its changes.
-const RECORD_OVERHEAD_BYTES: usize = 160;
+/// No replacement starts in the background while this many are being loaded.
+const LOADING_COUNT_MAX: usize = 4;
+/// The time for which a written base waits for the plans that need older records. Standbys trail the log by up to 2 s.
+const LAGGING_PLAN_TIMEOUT: Duration = Duration::from_secs(3);
+const LAGGING_PLAN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The states are in the order of their transitions. An engine without a store skips `Writing` and `AwaitingPlans`.
+enum ReplacementState {
+    /// The input has not reached the newest deploy and fork, or its first base is still being written.
+    AwaitingInput,
+    /// The dataflow has a widening from here on. It has yet to receive the records up to its version, or to visit its history.
+    Preparing(Version),
+    Loading(Version, SnapshotId),
+    Writing(BaseVersion),
+    /// A base must not be newer than the history, which plans that lag still read.
+    AwaitingPlans {
+        version: BaseVersion,
+        base: ReplacementBase,
+        check_at: Instant,
+        deadline: Instant,
+    },
+    /// The dataflow reads the rows that it has taken from the previous base during the load.
+    Finishing(BaseVersion),
+}
 
 struct Replacement {
-    snapshot: SnapshotId,
-    version: Version,
     layout: StoredLayout,
-    /// Set when all rows of the snapshot have arrived.
-    base: Option<BaseVersion>,
-    /// The records above `version`, in order. Only a rewind has no parts.
-    records: Vec<(VersionRange, Vec<Bytes>)>,
-    record_bytes: usize,
+    state: ReplacementState,
 }
 
-pub(crate) struct Replacements {
-    inputs: BTreeMap<InputId, Replacement>,
-    /// Above this total, the input with the most bytes of records is dropped and loaded again.
-    record_bytes_max: usize,
-}
+#[derive(Default)]
+pub(crate) struct Replacements(BTreeMap<InputId, Replacement>);
 
 impl Replacements {
-    pub fn new(record_bytes_max: usize) -> Self {
-        Self { inputs: BTreeMap::new(), record_bytes_max }
-    }
-
     pub fn has_snapshot(&self, input: InputId, snapshot: SnapshotId) -> bool {
-        self.inputs.get(&input).is_some_and(|replacement| replacement.snapshot == snapshot)
+        self.0.get(&input).is_some_and(|it| matches!(it.state, ReplacementState::Loading(_, id) if id == snapshot))
     }
 
-    /// Keeps a record if `input` has a replacement that lacks it.
-    #[inline]
-    pub fn add_record(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) {
-        if let Some(replacement) = self.inputs.get_mut(&input).filter(|it| it.version < range.version) {
-            replacement.record_bytes += RECORD_OVERHEAD_BYTES + parts.iter().map(Bytes::len).sum::<usize>();
-            replacement.records.push((range, parts.to_vec()));
-        }
+    fn count_loading_inputs(&self) -> usize {
+        use ReplacementState::{Loading, Preparing, Writing};
+        self.0.values().filter(|it| matches!(it.state, Preparing(_) | Loading(..) | Writing(_))).count()
     }
 
     fn list_inputs(&self, predicate: impl Fn(InputId, &Replacement) -> bool) -> Vec<InputId> {
-        self.inputs.iter().filter(|(input, it)| predicate(**input, it)).map(|(input, _)| *input).collect()
+        self.0.iter().filter(|(input, it)| predicate(**input, it)).map(|(input, _)| *input).collect()
     }
+}
 
-    fn find_overflowing_input(&self) -> Option<InputId> {
-        let total_bytes = self.inputs.values().map(|it| it.record_bytes).sum::<usize>();
-        let (input, _) = self.inputs.iter().max_by_key(|(_, it)| it.record_bytes)?;
-        (total_bytes > self.record_bytes_max).then_some(*input)
+impl ReplacementState {
+    fn find_version(&self) -> Option<Version> {
+        match self {
+            Self::AwaitingInput => None,
+            Self::Preparing(version) | Self::Loading(version, _) => Some(*version),
+            Self::Writing(base) | Self::AwaitingPlans { version: base, .. } | Self::Finishing(base) => {
+                Some(base.version)
+            }
+        }
     }
 }
 
 impl EngineReplica {
-    /// Starts, abandons and applies replacements. Returns whether an input was replaced, which creates work.
+    /// Starts and advances replacements. Returns when to call again.
     ///
     /// This may reload an input, so the reader's events must be applied before the dataflow runs again.
-    pub fn reload_stale_inputs(
-        &mut self,
-        reader: &mut LogReader,
-        gateways: &mut Gateways,
-        memory_pool: &MemoryPool,
-        now: Instant,
-    ) -> bool {
-        let has_room = match &mut self.bases {
-            Some(bases) => !bases.get_store_mut().are_writes_paused(),
-            None => memory_pool.has_room(Priority::Cache),
-        };
-        while let Some(input) = self.inputs.pop_stale_input() {
-            if !self.replacements.inputs.contains_key(&input) && !self.start_replacement(reader, input) {
+    pub fn replace_stale_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
+        let mut deadline = None;
+        let count_max = if self.load_level == LoadLevel::Current { LOADING_COUNT_MAX } else { 0 };
+        let mut free_count = count_max.saturating_sub(self.replacements.count_loading_inputs());
+        while let Some(input) = self.inputs.pop_stale_input(free_count > 0) {
+            free_count = free_count.saturating_sub(1);
+            if reader.is_input_loaded(input) {
+                let layout = self.dataflow.get_stored_layout(input);
+                self.replacements
+                    .0
+                    .entry(input)
+                    .or_insert(Replacement { layout, state: ReplacementState::AwaitingInput });
+            } else {
                 reader.reload_input(input, InvalidationCause::Requested);
             }
         }
-        let overflowing_input = self.replacements.find_overflowing_input();
-        for input in self.replacements.list_inputs(|input, _| !has_room || overflowing_input == Some(input)) {
-            tracing::warn!(?input, has_room, "no room for a second copy: dropping the input before its reload");
-            self.abandon_replacement(reader, input);
-        }
-        let mut has_replaced = false;
+        let mut fuel = STEP_ROW_COUNT;
         // An input that is not loaded has an invalidation among the reader's events.
-        for input in self.replacements.list_inputs(|input, it| it.base.is_some() && reader.is_input_loaded(input)) {
-            has_replaced |= self.try_apply_replacement(gateways, input, now);
+        for input in self.replacements.list_inputs(|input, _| reader.is_input_loaded(input)) {
+            deadline = deadline.into_iter().chain(self.advance_replacement(reader, input, &mut fuel, now)).min();
         }
-        has_replaced
+        deadline
     }
 
-    /// Returns false, and changes nothing, if `input` is still loading or is below a fork.
-    fn start_replacement(&mut self, reader: &mut LogReader, input: InputId) -> bool {
-        if !reader.is_input_loaded(input) {
-            return false;
+    /// Makes at most one transition. Returns when to call again, unless an event of the reader or the store has to come first.
+    fn advance_replacement(
+        &mut self,
+        reader: &mut LogReader,
+        input: InputId,
+        fuel: &mut usize,
+        now: Instant,
+    ) -> Option<Instant> {
+        let Self { replacements, dataflow, backlog, bases, .. } = self;
+        let Replacement { layout, state } = replacements.0.get_mut(&input).expect("it is listed");
+        let is_writing = matches!(state, ReplacementState::Loading(..) | ReplacementState::Writing(_));
+        if is_writing && bases.as_mut().is_some_and(|bases| bases.get_store_mut().are_writes_paused()) {
+            tracing::warn!(?input, "no room for a second base: dropping the input before its reload");
+            self.abandon_replacement(reader, input);
+            return Some(now);
         }
-        let version = reader.get_frontier(input).get_complete_version();
-        if version < self.newest_fork {
-            return false;
-        }
-        let layout = self.dataflow.get_stored_layout(input);
-        match &mut self.bases {
-            Some(bases) => {
-                if !bases.get_store_mut().start_replacement(input, &layout) {
-                    return false;
+        match state {
+            ReplacementState::AwaitingInput => {
+                let version = reader.get_frontier(input).get_complete_version();
+                if version < self.newest_fork.max(self.newest_deploy_version)
+                    || bases.as_mut().is_some_and(|bases| !bases.start_replacement(input, layout))
+                {
+                    return None;
+                }
+                *state = ReplacementState::Preparing(version);
+                dataflow.start_widening(input, version);
+                self.activate_input(input, now);
+                if let InputId::Stream(stream) = input {
+                    self.backlog.queue_deferred_records(stream.partition);
                 }
             }
-            None => self.dataflow.load_replacement_rows(input, []),
+            ReplacementState::Preparing(version) => {
+                if backlog.is_record_queued(input, *version) {
+                    return None;
+                }
+                if dataflow.prepare_widening(input, fuel) {
+                    let source = create_source(self.application.get_schema(), input);
+                    *state = ReplacementState::Loading(*version, reader.read_snapshot([source], *version, None));
+                }
+            }
+            ReplacementState::Loading(..) => return None,
+            ReplacementState::Writing(version) => {
+                let base = bases.as_mut()?.get_store_mut().take_replacement(input)?;
+                let deadline = now + LAGGING_PLAN_TIMEOUT;
+                *state = ReplacementState::AwaitingPlans { version: *version, base, check_at: now, deadline };
+            }
+            ReplacementState::AwaitingPlans { version, check_at, deadline, .. } => {
+                if now < *check_at {
+                    return Some(*check_at);
+                }
+                let bases = bases.as_mut().filter(|bases| !bases.is_merging(input))?;
+                if now < *deadline && dataflow.are_earlier_records_needed(input, &backlog.get_applied_frontiers(reader))
+                {
+                    *check_at = now + LAGGING_PLAN_CHECK_INTERVAL;
+                    return Some(*check_at);
+                }
+                if dataflow.discard_earlier_records(input, fuel) {
+                    let next_state = ReplacementState::Finishing(*version);
+                    let ReplacementState::AwaitingPlans { base, .. } = std::mem::replace(state, next_state) else {
+                        unreachable!("matched above")
+                    };
+                    bases.apply_replacement(dataflow, input, base);
+                }
+            }
+            ReplacementState::Finishing(base) => match dataflow.try_finish_widening(input, base.last_change_position) {
+                WideningOutcome::AwaitingRows => return None,
+                WideningOutcome::Finished => {
+                    replacements.0.remove(&input);
+                    bases.iter_mut().for_each(|bases| bases.end_replacement(dataflow, input));
+                    self.metrics.loaded_inputs.inc();
+                    self.inputs.handle_input_loaded(input);
+                }
+                WideningOutcome::Mismatch => {
+                    tracing::error!(?input, "a snapshot contradicts the rows in memory: reloading the input");
+                    self.abandon_replacement(reader, input);
+                }
+            },
         }
-        let snapshot = reader.read_snapshot([create_source(self.application.get_schema(), input)], version, None);
-        let replacement = Replacement { snapshot, version, layout, base: None, records: Vec::new(), record_bytes: 0 };
-        self.replacements.inputs.insert(input, replacement);
-        true
+        Some(now)
     }
 
     pub fn load_replacement_rows(&mut self, input: InputId, rows: Bytes) {
-        match &mut self.bases {
-            Some(bases) => bases.get_store_mut().add_rows(input, rows),
-            None => self.dataflow.load_replacement_rows(input, ChangeReader::new(&rows)),
-        }
+        self.dataflow.widen_rows(input, ChangeReader::new(&rows));
+        self.bases.iter_mut().for_each(|bases| bases.get_store_mut().add_rows(input, rows.clone()));
     }
 
     pub fn finish_replacement_load(&mut self, reader: &mut LogReader, input: InputId, outcome: SnapshotOutcome) {
         let SnapshotOutcome::Complete { last_change_position } = outcome else {
             return self.abandon_replacement(reader, input);
         };
-        let Replacement { version, base, .. } = self.replacements.inputs.get_mut(&input).expect("it has a snapshot");
-        let proof = reader.create_proof(input, *version);
-        let base = *base.insert(BaseVersion { version: *version, last_change_position, proof });
-        self.bases.iter_mut().for_each(|bases| bases.get_store_mut().finish_load(input, base));
-    }
-
-    /// Returns false, and changes nothing, while the store is still writing the replacement.
-    fn try_apply_replacement(&mut self, gateways: &mut Gateways, input: InputId, now: Instant) -> bool {
-        let stored_rows = self.bases.as_mut().and_then(|bases| bases.get_store_mut().take_replacement(input));
-        if self.bases.is_some() && stored_rows.is_none() {
-            return false;
-        }
-        let Replacement { base, records, .. } = self.replacements.inputs.remove(&input).expect("it is listed");
-        let base = base.expect("all rows have arrived");
-        let ended_views = self.discard_input(input);
-        let has_views = !ended_views.is_empty();
-        self.end_views(gateways, ended_views, &EndCause::Invalidated);
-        self.inputs.handle_input_invalidated(input);
-        match self.bases.as_mut().zip(stored_rows) {
-            Some((bases, stored_rows)) => bases.apply_replacement(&mut self.dataflow, input, stored_rows, base),
-            None => {
-                self.dataflow.apply_replacement(input);
-                self.dataflow.finish_load(input, base.version, base.last_change_position);
+        let state = &mut self.replacements.0.get_mut(&input).expect("it has a snapshot").state;
+        let version = state.find_version().expect("a snapshot has a version");
+        let base = BaseVersion { version, last_change_position, proof: reader.create_proof(input, version) };
+        *state = match &mut self.bases {
+            Some(bases) => {
+                bases.get_store_mut().finish_load(input, base);
+                ReplacementState::Writing(base)
             }
-        }
-        self.metrics.loaded_inputs.inc();
-        self.inputs.handle_input_loaded(input);
-        // A passive input combines its records, and the ended views resume at a position between them.
-        if has_views {
-            self.activate_input(input, now);
-        }
-        // The journal received these records when they arrived.
-        for (range, parts) in records {
-            let kind = if parts.is_empty() { RecordKind::Rewind } else { RecordKind::Replayed };
-            self.route_record(input, range, &parts, kind, now);
-        }
-        true
+            None => ReplacementState::Finishing(base),
+        };
     }
 
-    /// After a deploy, cancels the replacements that lack a column, or whose input is not in the sorted `stale_inputs`.
-    pub fn cancel_outdated_replacements(&mut self, reader: &mut LogReader, stale_inputs: &[InputId]) {
-        let inputs = self.replacements.list_inputs(|input, it| {
-            stale_inputs.binary_search(&input).is_err()
-                || !it.layout.has_columns_of(&self.dataflow.get_stored_layout(input))
-        });
-        self.requeue_replacements(reader, inputs);
+    /// After a deploy, cancels the replacements whose columns are not those of the application.
+    pub fn cancel_outdated_replacements(&mut self, reader: &mut LogReader) {
+        let is_outdated =
+            |input, it: &Replacement| it.layout.list_columns() != self.dataflow.get_stored_layout(input).list_columns();
+        self.replacements
+            .list_inputs(is_outdated)
+            .into_iter()
+            .for_each(|input| self.requeue_replacement(reader, input));
     }
 
     /// Cancels the replacements whose version `fork` has discarded.
     pub fn cancel_discarded_replacements(&mut self, reader: &mut LogReader, fork: Version) {
-        let inputs = self.replacements.list_inputs(|_, it| it.version.position > fork.position);
-        self.requeue_replacements(reader, inputs);
+        let is_discarded = |_, it: &Replacement| it.state.find_version().is_some_and(|it| it.position > fork.position);
+        self.replacements.list_inputs(is_discarded).into_iter().for_each(|it| self.requeue_replacement(reader, it));
     }
 
-    fn requeue_replacements(&mut self, reader: &mut LogReader, inputs: Vec<InputId>) {
-        for input in inputs {
-            self.cancel_replacement(reader, input);
+    /// Starts the replacement of `input` again later, if it has one.
+    pub fn requeue_replacement(&mut self, reader: &mut LogReader, input: InputId) {
+        if self.cancel_replacement(reader, input) {
             self.inputs.handle_reload_cancelled(input);
         }
     }
@@ -208,12 +238,16 @@ impl EngineReplica {
         reader.reload_input(input, InvalidationCause::Requested);
     }
 
-    pub fn cancel_replacement(&mut self, reader: &mut LogReader, input: InputId) {
-        let Some(replacement) = self.replacements.inputs.remove(&input) else { return };
-        reader.cancel_snapshot(replacement.snapshot);
-        match &mut self.bases {
-            Some(bases) => bases.get_store_mut().cancel_replacement(input),
-            None => self.dataflow.cancel_replacement(input),
+    /// Returns whether `input` had a replacement.
+    pub fn cancel_replacement(&mut self, reader: &mut LogReader, input: InputId) -> bool {
+        let Some(Replacement { state, .. }) = self.replacements.0.remove(&input) else { return false };
+        if let ReplacementState::Loading(_, snapshot) = state {
+            reader.cancel_snapshot(snapshot);
         }
+        if state.find_version().is_some() {
+            self.dataflow.cancel_widening(input);
+            self.bases.iter_mut().for_each(|bases| bases.end_replacement(&self.dataflow, input));
+        }
+        true
     }
 }

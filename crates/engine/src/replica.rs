@@ -104,7 +104,7 @@ impl EngineReplica {
             served_change_count: 0,
             inputs: InputManager::default(),
             cost_meter: CostMeter::default(),
-            replacements: Replacements::new(config.pending_bytes_max),
+            replacements: Replacements::default(),
             newest_fork: Version::INITIAL,
             newest_deploy_version: deploy_version,
             previous_deploy_version: deploy_version,
@@ -124,12 +124,11 @@ impl EngineReplica {
         let ended_views = self.dataflow.set_application(application.clone());
         self.end_views(gateways, ended_views, &EndCause::QueryChanged);
         self.views.set_queries(&application, self.log_tag);
-        let stale_inputs = self.dataflow.list_stale_inputs();
-        for input in self.bases.iter_mut().flat_map(|bases| bases.update_layouts(&self.dataflow, &stale_inputs)) {
+        self.cancel_outdated_replacements(reader);
+        for input in self.bases.iter_mut().flat_map(|bases| bases.update_layouts(&self.dataflow)) {
             reader.reload_input(input, InvalidationCause::Requested);
         }
-        self.cancel_outdated_replacements(reader, &stale_inputs);
-        self.inputs.set_stale_inputs(stale_inputs);
+        self.inputs.set_stale_inputs(self.dataflow.list_stale_inputs());
         self.application = application;
     }
 
@@ -279,8 +278,8 @@ impl EngineReplica {
         is_loaded
     }
 
-    pub fn queue_rewind(&mut self, input: InputId, range: VersionRange, now: Instant) {
-        self.replacements.add_record(input, range, &[]);
+    pub fn queue_rewind(&mut self, reader: &mut LogReader, input: InputId, range: VersionRange, now: Instant) {
+        self.requeue_replacement(reader, input);
         self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
         self.route_record(input, range, &[], RecordKind::Rewind, now);
     }
@@ -293,7 +292,6 @@ impl EngineReplica {
         parts: &[Bytes],
         now: Instant,
     ) {
-        self.replacements.add_record(input, range, parts);
         if let Some(bases) = &mut self.bases {
             bases.add_journal_record(input, range, parts, now);
             bases.limit_changes(&self.dataflow, &self.backlog, reader, input, parts.iter().map(Bytes::len).sum());

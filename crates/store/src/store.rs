@@ -196,14 +196,12 @@ impl Store {
         Some(ReplacementBase { load_id: load.id, layout: load.layout, base: Base { version: load.version?, layers } })
     }
 
-    /// Removes `input`, and gives it the base of `replacement`. Returns whether that has no rows.
-    pub fn apply_replacement(&mut self, input: InputId, replacement: ReplacementBase) -> bool {
+    /// Removes `input`, and gives it the base of `replacement`.
+    pub fn apply_replacement(&mut self, input: InputId, replacement: ReplacementBase) {
         let ReplacementBase { load_id, layout, base } = replacement;
-        let is_empty = base.layers.is_empty();
         self.remove(input);
         self.catalog.add_loaded_input(input, load_id, layout, base);
         self.merges.schedule_input(input, &self.catalog);
-        is_empty
     }
 
     /// Returns whether writes wait for a retry, as on a full disk.

@@ -85,8 +85,12 @@ impl ChangeBatch {
             let is_unresolved = old.map_or_else(is_unknown, StoredRow::is_narrow);
             let changed_columns = ChangedColumns::compare_rows(old, new.as_ref());
             let is_unchanged = changed_columns.is_empty() || (old.is_none() && new.is_none());
-            if is_unchanged && !is_unresolved {
+            // During a widening, the old row may only appear to have NULL in a further column.
+            if is_unchanged && !is_unresolved && (arrangement.widening.is_none() || new.is_none()) {
                 continue;
+            }
+            if let Some((widening, record)) = arrangement.widening.as_mut().zip(record) {
+                widening.record_update(hash, arrangement.history.get_end(), record.version);
             }
             let has_row = slot.is_some() || new.is_some();
             let overhead_bytes = arrangement.estimate_row_overhead_bytes();

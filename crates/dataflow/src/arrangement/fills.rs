@@ -9,6 +9,7 @@ use super::filled_keys::PositionPrefix;
 use super::requests::compute_request_key;
 use super::truncation::truncate_ranges;
 use super::update_index::IndexedHistory;
+use super::widening::WIDENING_INDEX_NUMBER;
 use super::{Arrangement, PositionRange, SharedRows, SortPosition};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element, reserve_length};
@@ -61,6 +62,10 @@ impl Arrangement {
         shared_rows: &mut SharedRows<'_>,
     ) -> usize {
         let index_number = request.index_number;
+        if index_number == WIDENING_INDEX_NUMBER {
+            self.accept_outdated_rows(request, response, hasher);
+            return response.iter_ranges().len();
+        }
         let mut ranges = self.accept_response(request, response, hasher);
         let Some(index) = self.indexes.get_mut(index_number).and_then(Option::as_mut).filter(|_| !ranges.is_empty())
         else {
@@ -194,6 +199,7 @@ impl Arrangement {
     /// Adds the rows of the key with `key_hash` that `add_base_row` has received to the filled index.
     #[inline]
     pub(super) fn link_base_rows(&mut self, key_hash: KeyHash, fill: &mut Fill<'_, '_>) {
+        self.widening.iter_mut().for_each(|widening| widening.record_fill(&fill.slots));
         let index = self.indexes[fill.index_number].as_mut().expect("a removed index is not filled");
         index.link_key_rows(key_hash as u32, &mut fill.slots, &self.rows, fill.hasher, &mut fill.buffer);
         fill.slots.clear();
@@ -212,7 +218,7 @@ impl Arrangement {
     }
 
     #[inline]
-    fn find_slot(&self, HashedKey { bytes, hash }: HashedKey<'_>) -> Option<Slot> {
+    pub(super) fn find_slot(&self, HashedKey { bytes, hash }: HashedKey<'_>) -> Option<Slot> {
         self.primary_index.find(hash as u32, |slot| are_bytes_equal(self.get_row(slot).get_key(), bytes))
     }
 

@@ -76,6 +76,9 @@ pub(crate) struct History {
     combined_version: Version,
     /// The oldest position whose state can be read.
     oldest_position: u64,
+    /// Below these, rows lack the columns that a [widening](super::widening) has added.
+    widened_version: Version,
+    widened_position: u64,
 }
 
 impl History {
@@ -89,6 +92,8 @@ impl History {
             compacted_version: version,
             combined_version: version,
             oldest_position,
+            widened_version: Version::INITIAL,
+            widened_position: 0,
         }
     }
 
@@ -104,6 +109,17 @@ impl History {
     /// Returns the oldest version from which later records can be replayed.
     pub fn get_oldest_version(&self) -> Version {
         self.compacted_version.max(self.combined_version)
+    }
+
+    /// Returns the oldest version at which a hydration can read.
+    pub fn get_oldest_readable_version(&self) -> Version {
+        self.get_oldest_version().max(self.widened_version)
+    }
+
+    /// Leaves the states below `version` and `position` only to the plans that are already running.
+    pub fn restrict_reads(&mut self, version: Version, position: u64) {
+        self.widened_version = version;
+        self.widened_position = position;
     }
 
     pub fn get_compacted_version(&self) -> Version {
@@ -131,6 +147,11 @@ impl History {
     /// Resolves an update. The row does not count toward the retained bytes.
     pub fn set_old_row(&mut self, cursor: Cursor, row: StoredRow) {
         self.updates[(cursor - self.start) as usize].old = Some(row);
+    }
+
+    /// Replaces the new row of an update by one with further columns.
+    pub fn set_new_row(&mut self, cursor: Cursor, row: StoredRow) {
+        self.updates[(cursor - self.start) as usize].new = Some(row);
     }
 
     #[inline]
@@ -201,7 +222,7 @@ impl History {
     /// Returns the cursor after the commit at `position`, unless that state was compacted.
     pub fn find_position(&self, position: u64) -> Option<Cursor> {
         let update_count = self.updates.partition_point(|update| update.position <= position);
-        (position >= self.oldest_position).then_some(self.start + update_count as u64)
+        (position >= self.oldest_position.max(self.widened_position)).then_some(self.start + update_count as u64)
     }
 
     /// Returns the end of those of `updates` that are at or below `position`.

@@ -82,6 +82,11 @@ impl IndexDefinition {
         self.column_mask
     }
 
+    /// Yields the same columns exactly, possibly with repetitions.
+    pub fn iter_columns(&self) -> impl Iterator<Item = usize> {
+        self.key.list_columns().into_iter().chain(self.columns.iter_columns()).map(|column| column as usize)
+    }
+
     pub fn has_all_rows(&self) -> bool {
         self.filter.is_none()
     }

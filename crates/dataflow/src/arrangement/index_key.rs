@@ -21,6 +21,10 @@ impl FromIterator<usize> for ColumnSet {
 }
 
 impl ColumnSet {
+    pub fn iter_columns(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().copied()
+    }
+
     fn encode_key<'a>(&self, row: &StoredRow, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
         self.0.iter().for_each(|&column| row.get_column(column).append_key(buffer));

@@ -38,6 +38,24 @@ impl Layout {
         self.read_columns
     }
 
+    pub fn get_column_mask(&self) -> ColumnMask {
+        self.column_mask
+    }
+
+    /// Returns the columns that `other` has too, and the indexes of this layout that need no others.
+    pub fn intersect_columns(&self, other: &Self) -> Self {
+        let is_shared = |column: usize| self.has_column(column) && other.has_column(column);
+        let column_mask = self.iter_used_columns().filter(|column| is_shared(*column)).collect();
+        let removed_columns = self.column_mask.remove_columns(column_mask);
+        Self {
+            is_column_used: (0..self.is_column_used.len()).map(is_shared).collect(),
+            column_mask,
+            read_columns: self.read_columns,
+            indexes: self.indexes.iter().filter(|index| index.iter_columns().all(is_shared)).cloned().collect(),
+            counted_columns: self.counted_columns.map(|columns| columns.remove_columns(removed_columns)),
+        }
+    }
+
     pub fn add_count(&mut self, columns: ColumnMask) {
         self.counted_columns = Some(self.counted_columns.map_or(columns, |other| other.unite_with(columns)));
     }
@@ -68,14 +86,22 @@ impl Layout {
     }
 
     pub fn has_columns_of(&self, other: &Self) -> bool {
-        other.iter_used_columns().all(|column| self.is_column_used.get(column) == Some(&true))
+        other.iter_used_columns().all(|column| self.has_column(column))
+    }
+
+    fn has_column(&self, column: usize) -> bool {
+        self.is_column_used.get(column) == Some(&true)
+    }
+
+    /// Returns whether two rows have the same representation of all used columns.
+    pub fn has_equal_columns(&self, left: &StoredRow, right: &StoredRow) -> bool {
+        let is_equal = |column: u32| left.get_column(column).as_bytes() == right.get_column(column).as_bytes();
+        self.iter_used_columns().all(|column| is_equal(column as u32))
     }
 
     /// Returns true only if two rows with one primary key have the same used columns and index entries.
     pub fn are_rows_equivalent(&self, left: &StoredRow, right: &StoredRow) -> bool {
-        let is_equal = |column: u32| left.get_column(column).as_bytes() == right.get_column(column).as_bytes();
-        self.iter_used_columns().all(|column| is_equal(column as u32))
-            && self.indexes.iter().all(|index| index.is_entry_unchanged(left, right))
+        self.has_equal_columns(left, right) && self.indexes.iter().all(|index| index.is_entry_unchanged(left, right))
     }
 
     /// Returns a stored row with the result of `select_columns`.

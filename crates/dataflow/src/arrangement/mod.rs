@@ -26,6 +26,7 @@ mod sparse_read;
 mod truncation;
 mod update_index;
 mod watchers;
+mod widening;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ pub(crate) use self::shared_rows::SharedRows;
 pub(crate) use self::sparse_read::LoadedRange;
 pub(crate) use self::truncation::{MergeDemand, MergedStarts};
 use self::watchers::Watchers;
+use self::widening::Widening;
+pub use self::widening::WideningOutcome;
 use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -62,8 +65,9 @@ const ROW_OVERHEAD_BYTES: usize = 64;
 const INDEX_ENTRY_BYTES: usize = 96;
 
 pub(crate) struct Arrangement {
-    /// The layout at the start of the load. Only its columns are fixed; indexes follow the application.
+    /// Has the columns of new rows. A deploy can only remove some, and a widening adds others.
     layout: Arc<Layout>,
+    widening: Option<Box<Widening>>,
     /// Those of a narrow row. `None` if there are no such rows.
     narrow_columns: Option<ColumnMask>,
     rows: Vec<Option<StoredRow>>,
@@ -100,6 +104,7 @@ impl Arrangement {
             readers: SmallVec::new(),
             watchers: Watchers::default(),
             residency: None,
+            widening: None,
             layout,
         }
     }
@@ -108,10 +113,6 @@ impl Arrangement {
     pub fn create_empty_copy(&self) -> Self {
         let copy_index = |index: &Option<Index>| Some(Index::new(index.as_ref()?.definition.clone(), false));
         Self { indexes: self.indexes.iter().map(copy_index).collect(), ..Self::new(self.layout.clone()) }
-    }
-
-    pub fn get_layout(&self) -> &Arc<Layout> {
-        &self.layout
     }
 
     pub fn finish_load(&mut self, version: Version, oldest_position: u64) {
@@ -167,17 +168,14 @@ impl Arrangement {
         })
     }
 
-    /// Removes the indexes that `layout` does not list, and adds its other ones unless columns are missing.
+    /// Removes the indexes that `layout` does not list, and adds its other ones. It must have only readable columns.
     pub fn replace_indexes(&mut self, layout: &Layout) {
         let mut missing_definitions: FxHashSet<&IndexDefinition> = layout.iter_indexes().map(Arc::as_ref).collect();
         for index in &mut self.indexes {
             index.take_if(|index| !missing_definitions.remove(&*index.definition));
         }
-        if self.layout.has_columns_of(layout) {
-            let definitions = layout.iter_indexes().filter(|definition| missing_definitions.contains(&***definition));
-            self.indexes
-                .extend(definitions.map(|definition| Some(Index::new(definition.clone(), !self.rows.is_empty()))));
-        }
+        let definitions = layout.iter_indexes().filter(|definition| missing_definitions.contains(&***definition));
+        self.indexes.extend(definitions.map(|definition| Some(Index::new(definition.clone(), !self.rows.is_empty()))));
     }
 
     /// Indexes further rows of a new index, and subtracts the work from `fuel`. Returns whether the index is built.

@@ -40,6 +40,10 @@ impl ColumnMask {
         Self(self.0 | other.0)
     }
 
+    pub fn remove_columns(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// Removes the columns that have no bit of their own. A count that reads one needs whole rows.
     pub fn remove_high_columns(self) -> Self {
         Self(self.0 & !(1 << HIGH_COLUMNS_BIT))

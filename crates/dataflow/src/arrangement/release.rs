@@ -71,7 +71,10 @@ impl Arrangement {
         for index in self.indexes.iter_mut().flatten() {
             index.filled_keys.shrink_if_sparse();
         }
-        self.compact_slots_if_sparse(hasher, &mut buffer, fuel);
+        // A widening refers to slots.
+        if self.widening.is_none() {
+            self.compact_slots_if_sparse(hasher, &mut buffer, fuel);
+        }
         true
     }
 

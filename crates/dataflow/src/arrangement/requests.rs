@@ -9,7 +9,7 @@ use crate::hash::{HashedKey, KeyHash, KeyedHasher, combine_hashes};
 use crate::storage::{IndexEntry, ReadRequest, StoredIndex};
 
 /// A request costs several times as much as one of its keys. The limit bounds the time that one response takes.
-const REQUEST_START_COUNT_MAX: usize = if cfg!(test) { 3 } else { 128 };
+pub(super) const REQUEST_START_COUNT_MAX: usize = if cfg!(test) { 3 } else { 128 };
 /// A key joins one of this many last requests, since the lookups of a join alternate between inputs.
 const OPEN_REQUEST_COUNT: usize = 8;
 

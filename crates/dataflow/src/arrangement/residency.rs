@@ -24,7 +24,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use livejoin_data::{Change, InputId, append_change};
+use livejoin_data::{Change, ChangeReader, InputId, append_change};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -188,6 +188,20 @@ impl Residency {
         if self.deleted_keys.is_empty() {
             self.deleted_keys = VecDeque::new();
         }
+    }
+
+    /// Drops the unmerged updates below `end`, which a new base contains. The history must start at or above `end`.
+    pub(super) fn discard_unmerged_updates(&mut self, end: Cursor) {
+        let mut update_count = (end - std::mem::replace(&mut self.merged_end, end)) as usize;
+        for mut part in self.take_unmerged_parts() {
+            let mut changes = ChangeReader::new(&part);
+            update_count -= changes.by_ref().take(update_count).count();
+            let discarded_bytes = part.len() - changes.get_remaining_bytes();
+            part.drain(..discarded_bytes);
+            self.unmerged_bytes += part.len();
+            self.unmerged_parts.extend(Some(part).filter(|part| !part.is_empty()));
+        }
+        self.shared.unmerged_bytes.update(|bytes| bytes + self.unmerged_bytes);
     }
 
     pub(super) fn take_unmerged_parts(&mut self) -> Vec<Vec<u8>> {

@@ -8,6 +8,7 @@ mod standbys;
 mod steps;
 mod stored_inputs;
 mod ticks;
+mod widenings;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -158,7 +159,7 @@ impl Dataflow {
             self.programs[&query.fingerprint].is_guard.set(application.is_guard(query));
         }
         self.queries = application.iter_served_queries().map(|it| (it.fingerprint, it.clone())).collect();
-        self.inputs.set_programs(self.programs.values().map(Rc::as_ref), &self.resources);
+        self.inputs.set_programs(self.programs.values().map(Rc::as_ref), &mut self.resources);
         let removed = self.instances.iter().filter(|(_, it)| !kept_programs.contains_key(&it.plan.fingerprint));
         self.remove_instances(removed.map(|(instance, _)| instance).collect())
     }
@@ -168,7 +169,7 @@ impl Dataflow {
     }
 
     /// Returns the inputs that lack a column that the application reads. Queries that read only their stored columns
-    /// can still use them; the others need them dropped and reloaded.
+    /// can still use them; the others need them widened or reloaded.
     pub fn list_stale_inputs(&self) -> Vec<InputId> {
         self.inputs.list_stale_inputs(&self.resources)
     }
@@ -176,21 +177,6 @@ impl Dataflow {
     /// Applies `changes` to an input that is not loaded yet, without history.
     pub fn load_rows<'a>(&mut self, input: InputId, changes: impl IntoIterator<Item = Change<'a>>) {
         self.inputs.load_rows(input, changes.into_iter(), &mut self.resources);
-    }
-
-    /// Collects rows for `input` beside its current ones, with the columns of the application at the first call.
-    pub fn load_replacement_rows<'a>(&mut self, input: InputId, changes: impl IntoIterator<Item = Change<'a>>) {
-        self.inputs.load_replacement_rows(input, changes.into_iter(), &mut self.resources);
-    }
-
-    /// Discards the rows of `load_replacement_rows`, if any.
-    pub fn cancel_replacement(&mut self, input: InputId) {
-        self.inputs.cancel_replacement(input, &mut self.resources);
-    }
-
-    /// Makes the rows of `load_replacement_rows` the loaded ones of a dropped `input`. `finish_load` must follow.
-    pub fn apply_replacement(&mut self, input: InputId) {
-        self.inputs.apply_replacement(input);
     }
 
     /// Declares that the loaded rows, possibly none, are the state of `input` at `version`, and have been since

@@ -13,9 +13,10 @@ impl Dataflow {
         StoredLayout { layout: self.inputs.get_layout(input), hasher: self.resources.hasher }
     }
 
-    /// Returns the layout with which `input` was loaded. Its changes need only those columns.
-    pub fn get_loaded_layout(&self, input: InputId) -> StoredLayout {
-        let layout = self.inputs.get_loaded_layout(input, &self.resources);
+    /// Returns the columns that all rows of a loading or loaded `input` have. Except during a widening, its changes keep no others,
+    /// so its base must not claim any.
+    pub fn get_readable_layout(&self, input: InputId) -> StoredLayout {
+        let layout = self.inputs.get_readable_layout(input, &self.resources);
         StoredLayout { layout, hasher: self.resources.hasher }
     }
 
@@ -63,7 +64,7 @@ impl Dataflow {
 
     /// Discards about `update_count` of the oldest updates of `input`. Returns whether its history is empty.
     pub fn compact_input(&mut self, input: InputId, update_count: usize) -> bool {
-        self.inputs.compact_input(input, update_count, &mut self.resources)
+        self.inputs.compact_input(input, update_count, None, &mut self.resources)
     }
 
     /// Takes the unmerged changes of a stored input. Their rows stay in memory until `finish_merge`.
@@ -110,7 +111,7 @@ impl Dataflow {
         self.resources.shared_residency.demand_count.get()
     }
 
-    fn get_arrangement_number(&mut self, input: InputId) -> usize {
+    pub(super) fn get_arrangement_number(&mut self, input: InputId) -> usize {
         self.inputs
             .ensure_arrangement(input, &mut self.resources)
             .unwrap_or_else(|| panic!("input {input:?} is not loaded"))

@@ -412,9 +412,12 @@ impl Instance {
         if fuel == 0 {
             return Err(Outcome::OutOfFuel);
         }
-        let oldest_version = self.iter_histories(resources).map(History::get_oldest_version).max();
+        let find_newest = |get_version: fn(&History) -> Version| {
+            self.iter_histories(resources).map(get_version).max().unwrap_or(Version::INITIAL)
+        };
         let bounds = InputBounds {
-            oldest_version: oldest_version.unwrap_or(Version::INITIAL),
+            oldest_version: find_newest(History::get_oldest_version),
+            oldest_readable_version: find_newest(History::get_oldest_readable_version),
             lowest_frontier: self.find_lowest_frontier(frontiers),
             standby_version: self.find_standby_version(resources),
         };

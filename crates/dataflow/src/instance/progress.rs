@@ -35,6 +35,8 @@ pub(super) struct Task {
 pub(super) struct InputBounds {
     /// The oldest version from which every history can replay.
     pub oldest_version: Version,
+    /// The oldest version at which views can be computed. It is at or above `oldest_version`.
+    pub oldest_readable_version: Version,
     /// The newest complete version and an input that has no later one. `None` for a plan without inputs.
     pub lowest_frontier: Option<(Version, InputId)>,
     /// Present if the instance has only standbys: it defers the records above this version.
@@ -112,10 +114,11 @@ impl Progress {
         is_rebuild_urgent: bool,
         bounds: InputBounds,
     ) -> Result<Task, Outcome> {
-        let InputBounds { oldest_version, lowest_frontier, standby_version } = bounds;
+        let InputBounds { oldest_version, oldest_readable_version, lowest_frontier, standby_version } = bounds;
         let frontier = lowest_frontier.map_or(Version::INITIAL, |(frontier, _)| frontier);
         let record_version = self.next_record.map(|record| record.version);
-        let readable_version = Some(self.limit_to_completed(frontier)).filter(|&version| version >= oldest_version);
+        let readable_version =
+            Some(self.limit_to_completed(frontier)).filter(|&version| version >= oldest_readable_version);
         if (record_version.is_none() || is_rebuild_urgent && readable_version.is_some()) && !needs_hydration {
             let version = readable_version.ok_or(Outcome::Idle)?;
             return Ok(Task { kind: TaskKind::Rebuild, version, gap_start: None });
@@ -132,7 +135,7 @@ impl Progress {
             }
             (_, Some(version)) => Task { kind: TaskKind::Hydration, version, gap_start: None },
             (_, None) => {
-                let versions = record_version.into_iter().chain(needs_hydration.then_some(oldest_version));
+                let versions = record_version.into_iter().chain(needs_hydration.then_some(oldest_readable_version));
                 let (version, (_, input)) = versions.min().zip(lowest_frontier).expect("only an input can block");
                 return Err(Outcome::Blocked { input, version });
             }

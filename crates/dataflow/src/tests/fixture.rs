@@ -208,6 +208,17 @@ impl Fixture {
         view
     }
 
+    /// Returns the number of views that end.
+    pub fn deploy_application(&mut self, application: Arc<Application>) -> usize {
+        self.application = application.clone();
+        let ended_views = self.dataflow.set_application(application);
+        ended_views.iter().for_each(|view| assert!(self.subscriptions.remove(view).is_some()));
+        for &input in self.delivered_records.keys() {
+            self.store.set_layout(input, &self.dataflow.get_readable_layout(input));
+        }
+        ended_views.len()
+    }
+
     pub fn drop_view(&mut self, view: ViewId) {
         self.subscriptions.remove(&view);
         self.dataflow.drop_view(view);
@@ -215,6 +226,7 @@ impl Fixture {
 
     pub fn drop_input(&mut self, input: InputId) -> Vec<ViewId> {
         self.delivered_records.remove(&input);
+        self.store.remove_base(input);
         let ended_views = self.dataflow.drop_input(input);
         ended_views.iter().for_each(|view| assert!(self.subscriptions.remove(view).is_some()));
         ended_views
@@ -352,7 +364,10 @@ impl Fixture {
         let changes: Vec<_> =
             (0..=newest_record).flat_map(|record| self.database.list_changes(record, input)).collect();
         let last_change_position = changes.last().map_or(0, |change| change.position);
-        self.store.create_base(input, changes.iter().copied());
+        if self.residence != Residence::Memory {
+            self.store.create_base(input, changes.iter().copied());
+            self.store.set_layout(input, &self.dataflow.get_stored_layout(input));
+        }
         self.dataflow.load_rows(input, changes.into_iter().filter(|_| self.residence != Residence::Stored));
         self.dataflow.finish_load(input, get_record_version(newest_record), last_change_position);
         if self.residence != Residence::Memory {

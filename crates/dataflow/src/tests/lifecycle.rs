@@ -17,10 +17,7 @@ fn create_fixture() -> Fixture {
 }
 
 fn deploy_queries(fixture: &mut Fixture, queries_sql: &str) -> usize {
-    fixture.application = compile_application(queries_sql);
-    let ended_views = fixture.dataflow.set_application(fixture.application.clone());
-    ended_views.iter().for_each(|view| _ = fixture.subscriptions.remove(view));
-    ended_views.len()
+    fixture.deploy_application(compile_application(queries_sql))
 }
 
 #[test]

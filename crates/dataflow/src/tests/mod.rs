@@ -24,6 +24,7 @@ mod store;
 mod stored_inputs;
 mod time;
 mod unreadable_values;
+mod widenings;
 mod window_functions;
 
 pub(crate) use fixture::compile_application;

@@ -12,7 +12,7 @@ use crate::program::{SharedOrders, compile_program};
 use crate::{Dataflow, HydrationState, Limits};
 
 /// Each seed runs every query once.
-fn get_seed_count() -> u64 {
+pub(super) fn get_seed_count() -> u64 {
     std::env::var("LIVEJOIN_SEED_COUNT").map_or(16, |count| count.parse().expect("the seed count is a number"))
 }
 
@@ -44,7 +44,7 @@ fn generate_statement(rng: &mut StdRng) -> String {
     format!("{verb} {table} {};", values.join(" "))
 }
 
-fn generate_record(statement_count_max: usize, rng: &mut StdRng) -> String {
+pub(super) fn generate_record(statement_count_max: usize, rng: &mut StdRng) -> String {
     (0..rng.random_range(1..=statement_count_max)).map(|_| generate_statement(rng)).collect()
 }
 
@@ -82,7 +82,7 @@ pub(super) fn split_hydrations(Fixture { dataflow, .. }: &mut Fixture) {
     dataflow.list_hydrations().iter().for_each(|hydration| dataflow.split_hydration(hydration.id, 0));
 }
 
-fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
+pub(super) fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
     let view = fixture.subscriptions.keys().copied().choose(rng);
     let input = fixture.delivered_records.keys().copied().choose(rng);
     match (rng.random_range(0..100), view, input) {
@@ -132,7 +132,7 @@ fn has_page_target(application: &Application, query: &Query) -> bool {
 }
 
 /// Lets the store and the eviction take a step.
-fn perform_storage_action(fixture: &mut Fixture, rng: &mut StdRng) {
+pub(super) fn perform_storage_action(fixture: &mut Fixture, rng: &mut StdRng) {
     let Some(input) = fixture.delivered_records.keys().copied().choose(rng) else { return };
     let Fixture { store, dataflow, .. } = fixture;
     match rng.random_range(0..20) {
@@ -199,7 +199,7 @@ fn run_schedule_with_limits(application: &Arc<Application>, queries: &[&str], se
     fixture
 }
 
-fn continue_schedule(fixture: &mut Fixture, queries: &[&str], is_stored: bool, rng: &mut StdRng) {
+pub(super) fn continue_schedule(fixture: &mut Fixture, queries: &[&str], is_stored: bool, rng: &mut StdRng) {
     for _ in 0..300 {
         if is_stored {
             fixture.residence = *[Residence::Stored, Residence::Stored, Residence::Both].choose(rng).unwrap();
@@ -265,8 +265,7 @@ fn match_the_reference_with_narrow_rows_before_and_after_a_deploy() {
         let mut fixture = Fixture::new(applications[0].clone(), Limits::default());
         fixture.database.commit(&generate_record(80, rng));
         for application in &applications {
-            fixture.application = application.clone();
-            assert_eq!(fixture.dataflow.set_application(application.clone()), []);
+            assert_eq!(fixture.deploy_application(application.clone()), 0);
             let names = application.list_queries().iter().map(|query| query.name.as_str());
             let queries: Vec<_> = names.filter(|name| name.ends_with("counts") || rng.random_bool(0.3)).collect();
             println!("seed {seed}, queries {queries:?}");

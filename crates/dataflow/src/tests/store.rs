@@ -1,10 +1,10 @@
 //! A model of the store of bases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{Change, ChangeReader, InputId, append_change};
 
-use crate::{Dataflow, IndexEntry, ReadRequest, ReadResponse};
+use crate::{Dataflow, IndexEntry, ReadRequest, ReadResponse, StoredLayout};
 
 #[derive(Default)]
 pub struct Store {
@@ -14,6 +14,8 @@ pub struct Store {
     merges: BTreeMap<InputId, Vec<u8>>,
     /// Computed when they were requested, so that a merge can overtake them.
     pub responses: Vec<(ReadRequest, ReadResponse)>,
+    /// `start_merge` ignores these.
+    pub unmergeable_inputs: BTreeSet<InputId>,
     pub read_row_count: usize,
     pub answers_all_starts: bool,
     /// The number of next requests of steps that it answers within the step.
@@ -25,6 +27,22 @@ impl Store {
         self.bases.insert(input, BTreeMap::new());
         self.merges.remove(&input);
         self.apply_changes(input, changes);
+    }
+
+    pub fn has_base(&self, input: InputId) -> bool {
+        self.bases.contains_key(&input)
+    }
+
+    pub fn remove_base(&mut self, input: InputId) {
+        self.bases.remove(&input);
+        self.merges.remove(&input);
+    }
+
+    /// Drops the other columns from the base of `input`, if it has one.
+    pub fn set_layout(&mut self, input: InputId, layout: &StoredLayout) {
+        for row in self.bases.get_mut(&input).into_iter().flat_map(BTreeMap::values_mut) {
+            *row = layout.select_columns(row, &mut Vec::new()).to_vec();
+        }
     }
 
     pub fn accept_requests(&mut self, dataflow: &mut Dataflow) {
@@ -51,7 +69,9 @@ impl Store {
     }
 
     pub fn start_merge(&mut self, input: InputId, dataflow: &mut Dataflow) {
-        if let Some(unmerged) = dataflow.start_merge(input) {
+        if !self.unmergeable_inputs.contains(&input)
+            && let Some(unmerged) = dataflow.start_merge(input)
+        {
             self.merges.entry(input).or_default().extend(unmerged.parts.concat());
         }
     }
@@ -79,7 +99,7 @@ impl Store {
         for (start_index, start) in
             request.starts.iter().enumerate().rev().take(if self.answers_all_starts { usize::MAX } else { 2 })
         {
-            let entries = self.bases[&request.input].iter().filter_map(|(key, row)| {
+            let entries = self.bases.get(&request.input).into_iter().flatten().filter_map(|(key, row)| {
                 let mut entry = IndexEntry::default();
                 let is_selected = request.index.compute_entry(key, row, &mut entry);
                 (is_selected && entry.key == start.key && entry >= *start).then_some((entry.position, (key, row)))

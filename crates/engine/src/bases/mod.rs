@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use livejoin_cluster::{MemoryPool, Priority};
 use livejoin_data::InputId;
-use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
+use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::LogReader;
@@ -128,6 +128,7 @@ struct InputState {
     base: BaseState,
     mode: InputMode,
     is_paused: bool,
+    has_replacement: bool,
     /// The version above which the input has no change before its next record, if it is known.
     journal_version: Option<Version>,
 }
@@ -139,7 +140,7 @@ impl InputState {
     }
 
     fn new(base: BaseState) -> Self {
-        Self { base, mode: InputMode::Passive(None), is_paused: false, journal_version: None }
+        Self { base, mode: InputMode::Passive(None), is_paused: false, has_replacement: false, journal_version: None }
     }
 
     fn get_passive_bytes(&self) -> usize {
@@ -329,29 +330,44 @@ impl Bases {
         self.store.finish_load(input, base);
         dataflow.finish_load(input, base.version, base.last_change_position);
         dataflow.attach_base(input, !has_rows);
+        // A deploy during the load may have removed columns.
+        self.store.set_layout(input, &dataflow.get_readable_layout(input));
         self.states.insert(input, InputState::new(BaseState::Sorting));
         self.restart_journal(input, base.version);
         self.sorting_count += 1;
     }
 
-    /// For histories, and for the load of a replacement, which affects no other state before `apply_replacement`.
+    /// For histories, and for the rows of a replacement.
     pub fn get_store_mut(&mut self) -> &mut Store {
         &mut self.store
     }
 
-    /// Continues a removed `input` from `replacement`, which holds its rows at `base` with all current columns.
-    pub fn apply_replacement(
-        &mut self,
-        dataflow: &mut Dataflow,
-        input: InputId,
-        replacement: ReplacementBase,
-        base: BaseVersion,
-    ) {
-        let is_empty = self.store.apply_replacement(input, replacement);
-        self.store.set_layout(input, &dataflow.get_stored_layout(input)).expect("a deploy cancels a stale replacement");
-        dataflow.finish_load(input, base.version, base.last_change_position);
-        dataflow.attach_base(input, is_empty);
-        self.states.insert(input, InputState::new(BaseState::Ready));
+    /// Starts to write a second base of `input`, which the caller must activate. Until `end_replacement`, it stays active and no
+    /// merge of it starts. Returns false, and changes nothing, while its first base is being written.
+    pub fn start_replacement(&mut self, input: InputId, layout: &StoredLayout) -> bool {
+        let state = self.states.get_mut(&input).expect("only a loaded input is replaced");
+        state.has_replacement = state.base != BaseState::Sorting && self.store.start_replacement(input, layout);
+        state.has_replacement
+    }
+
+    pub fn is_merging(&self, input: InputId) -> bool {
+        self.states.get(&input).is_some_and(|state| matches!(state.base, BaseState::Merging { .. }))
+    }
+
+    /// Makes `replacement` the base of `input`, which must not be merging.
+    pub fn apply_replacement(&mut self, dataflow: &mut Dataflow, input: InputId, replacement: ReplacementBase) {
+        self.store.apply_replacement(input, replacement);
+        self.pending_reads.remove(&input);
+        dataflow.replace_base(input);
+    }
+
+    /// Must follow the end of the dataflow's widening. If that was cancelled, the base loses the further columns.
+    pub fn end_replacement(&mut self, dataflow: &Dataflow, input: InputId) {
+        self.store.cancel_replacement(input);
+        // Only a base that has failed is missing.
+        self.store.set_layout(input, &dataflow.get_readable_layout(input));
+        self.states.entry(input).and_modify(|state| state.has_replacement = false);
+        self.merge_schedule.resume_request(input);
     }
 
     /// Passes some of the changes since the base of an earlier process to the store. Returns false, and changes nothing,
@@ -451,7 +467,7 @@ impl Bases {
         };
         let changes = changes.get_or_insert_with(|| {
             self.merge_schedule.request_merge(input, now + STORED_HISTORY_DURATION + self.config.merge_delay);
-            Box::new(PassiveChanges::new(dataflow.get_loaded_layout(input)))
+            Box::new(PassiveChanges::new(dataflow.get_readable_layout(input)))
         });
         self.passive_bytes -= changes.get_bytes();
         append_changes(changes, &mut self.row_buffer);
@@ -477,10 +493,11 @@ impl Bases {
         segments
     }
 
-    /// Makes `input` passive unless a plan reads it or it has queued records. Returns whether it is passive.
+    /// Makes `input` passive unless a plan reads it, or it has queued records or a replacement. Returns whether it is passive.
     pub fn try_deactivate_input(&mut self, dataflow: &Dataflow, backlog: &Backlog, input: InputId) -> bool {
         let Some(state) = self.states.get_mut(&input) else { return false };
-        let is_unread = !backlog.has_records(input) && dataflow.list_readers(input).is_empty();
+        let is_unread =
+            !state.has_replacement && !backlog.has_records(input) && dataflow.list_readers(input).is_empty();
         if is_unread && matches!(state.mode, InputMode::Active { .. }) {
             state.mode = InputMode::Passive(None);
         }
@@ -497,19 +514,15 @@ impl Bases {
         self.store.remove(input);
     }
 
-    /// Passes a new application's layouts to the store, except for the sorted `stale_inputs`, which keep theirs until they
-    /// are reloaded. Returns the other inputs whose base lacks a column. They must be reloaded at once.
-    pub fn update_layouts(&mut self, dataflow: &Dataflow, stale_inputs: &[InputId]) -> Vec<InputId> {
-        let states = self
-            .states
-            .iter()
-            .filter(|(_, state)| !matches!(state.base, BaseState::Receiving { .. } | BaseState::CatchingUp));
-        let mut inputs: Vec<_> =
-            states.map(|(input, _)| *input).filter(|it| stale_inputs.binary_search(it).is_err()).collect();
+    /// Passes the layouts after a deploy to the store. Returns the inputs whose base lacks a readable column, which must be
+    /// reloaded at once.
+    pub fn update_layouts(&mut self, dataflow: &Dataflow) -> Vec<InputId> {
+        let states = self.states.iter().filter(|(_, state)| {
+            !matches!(state.base, BaseState::Receiving { .. } | BaseState::CatchingUp) && !state.has_replacement
+        });
+        let mut inputs: Vec<_> = states.map(|(input, _)| *input).collect();
         inputs.sort_unstable();
-        // An input that no query reads any more keeps its columns until its release, for the resumes from before the deploy.
-        inputs.retain(|&input| !dataflow.get_stored_layout(input).list_indexes().is_empty());
-        inputs.retain(|&input| self.store.set_layout(input, &dataflow.get_stored_layout(input)).is_none());
+        inputs.retain(|&input| self.store.set_layout(input, &dataflow.get_readable_layout(input)).is_none());
         inputs
     }
 
@@ -698,7 +711,8 @@ impl Bases {
             if *check_at != time {
                 continue;
             }
-            let is_read = backlog.has_records(input) || !dataflow.list_readers(input).is_empty();
+            let is_read =
+                state.has_replacement || backlog.has_records(input) || !dataflow.list_readers(input).is_empty();
             if std::mem::replace(has_been_read, is_read) || is_read {
                 *check_at = now + self.config.passive_delay;
                 self.activity_checks.push_back((*check_at, input));
@@ -722,7 +736,7 @@ impl Bases {
         for _ in 0..STARTED_MERGE_COUNT_MAX {
             let Some((input, request)) = self.merge_schedule.take_due_input(now) else { return };
             let state = &self.states[&input];
-            if state.base != BaseState::Ready {
+            if state.base != BaseState::Ready || state.has_replacement {
                 continue;
             }
             // The history from the input's active time precedes the changes that it has kept since.

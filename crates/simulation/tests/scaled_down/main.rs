@@ -43,7 +43,6 @@ fn start_simulation(config: SimulationConfig, seed: u64, issue_count: i64) -> Si
 }
 
 #[test]
-#[should_panic(expected = "O1: a deploy that reads a further column ends the views of unchanged queries")]
 fn keep_unchanged_views_open_while_a_further_column_is_loaded() {
     let mut simulation = start_simulation(SimulationConfig::default(), 1, 100);
     let partition_count = simulation.cluster.config.partition_count;
