@@ -36,6 +36,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [What a client can change in a guarded query](guard-dependencies.md)
 - [One proof that a guard tests its keys](guard-proofs.md)
 - [Deploys that keep open tabs](compatible-deploys.md), with V2, V3 and V6
+- [A further column without rebuilding views](further-columns.md)
 - [Isolation from large results and transactions](isolation.md)
 
 ## The log and its writer

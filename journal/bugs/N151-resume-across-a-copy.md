@@ -15,7 +15,7 @@ evaluates the query on the replaced table, which the log retains. Since [N522](N
 **Tests.** `resume_an_unchanged_query_across_a_deploy_that_copies_its_table` and `resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table`
 in `crates/livejoin/tests/postgres`.
 
-**Cost and limit.** Up to two more evaluations, of which one reads the view's inputs from the log, and 16 applications in memory. An engine that started after the
-switch, or has seen 16 later ones, lacks the earlier application and still resets.
+An engine that had started after the switch lacked that application, and still reset the tab. A deploy's copy is now one of the table's [equal copies](../further-columns.md), which the
+current application lists with their positions: `resume_across_a_missed_change_a_copy_and_a_restart`.
 
-**Expected failure** for what remains: `resume_across_a_missed_change_a_copy_and_a_restart`.
+**Cost and limit.** The earlier applications remain for the other copies, as after a migration: up to two more evaluations, and 16 applications in memory.

@@ -1,4 +1,4 @@
-# N522: the copy of a large table reset and stalled unchanged queries (partly fixed)
+# N522: the copy of a large table reset and stalled unchanged queries
 
 **Found by** an independent model that tested deploys.
 
@@ -12,10 +12,9 @@ The engine first loaded the incomplete copy from the log, which exceeded 128 MiB
 
 **Failed attempt.** Keeping those bases alone passed a simulated test, in which the copy was empty at the resume's position. On real processes all 20 tabs were still reset.
 
-**Remaining.** The stall: 4 to 9 s in a development build. Engines learn of the copy only at the switch. The source would have to publish the staged
-table and its queries earlier, which was not tried.
+**Second fix.** A stall of 4 to 9 s remained, since engines learn of the copy only at the switch. They now [keep the input and its views](../further-columns.md) across it.
 
-**Tests.** `resume_above_resume_bytes_max_across_the_copy_of_a_table` in `crates/simulation`. Expected to fail:
-`deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded`.
+**Tests.** In `crates/simulation`: `resume_above_resume_bytes_max_across_the_copy_of_a_table`, `deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded` and
+`end_no_view_of_an_unchanged_query`.
 
-**Cost.** The replaced table stays on the engines' disks for 5.5 minutes instead of 30 s.
+**Cost.** The application has a further field from cluster version 13 on. Each engine reopens its feed at the switch.

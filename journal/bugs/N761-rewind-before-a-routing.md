@@ -17,9 +17,11 @@ The simulation now allows the reset only where it would allow `expired`.
 
 **Cost.** These resumes wait for a read of the table from a base or from the log, also those that end with a reset.
 
-**Still open.** No fix has been attempted. The expected failure is in `crates/simulation`.
+**Second fix.** The rewind withdrew the whole routing, also the columns that were complete at the fork. The schema now has a position per column (`Routing::earlier_positions`), so the
+unchanged queries keep their routing: `keep_the_earlier_columns_of_a_routing_at_a_rewind_to_before_a_further_one`.
 
-- The rewind withdraws the whole routing, also for the columns that were complete at the fork, since the schema has one `complete_position` per routing. Its queries
-  wait while the engines load the table: `bound_the_rows_that_a_rewind_to_before_a_routing_loads`.
+**Still open.** A routing that was added after the fork's position has no rows there. Its queries wait while the engines load the table, and waiting for the writer to build it again would
+take as long. The fork would have to spare the routing's streams, and correct only the rows that the discarded commits changed. That was not attempted. The expected failure is
+`bound_the_rows_that_a_rewind_to_before_a_routing_loads`.
 
 The reset of a surviving result above 128 MiB is [fixed](../resumes-with-as-of.md).

@@ -219,7 +219,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N142 | fixed | [a parameter with a reserved JSON key ended all subscriptions](Q-reserved-json-key.md) |
 | N143 | fixed | [a split resume kept healthy queries stale](N132-lagging-resume.md), with N132 |
 | N150 | fixed | [a new table took the rows of a table in another schema](N150-table-of-another-schema.md) |
-| N151 | **partly fixed** | [a deploy that copies a table resets unchanged queries](N151-resume-across-a-copy.md) |
+| N151 | fixed | [a deploy that copies a table resets unchanged queries](N151-resume-across-a-copy.md) |
 | N152 | fixed | [surviving commits got `rewound` after a second restore](N152-second-restore.md) |
 | N153 | fixed | [abandoning a restore lowered versions](N153-abandoned-restore.md) |
 | N154 | fixed | [a simulated primary took over a PostgreSQL log](N154-primary-on-postgres-log.md) |
@@ -313,7 +313,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N503 | fixed | [one comment kept a stored application from opening](N503-full-width-name-line.md) |
 | N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
-| N522 | **partly fixed** | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
+| N522 | fixed | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
 | N680 | fixed | [the changes between two resume tokens aborted both engines](N680-changes-between-resumes.md) |
 | N681 | fixed | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
@@ -521,7 +521,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME1 | fixed | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
 | TIME2 | fixed | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
 | TIME3 | **open** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
-| TIME4 | **open** | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
+| TIME4 | fixed | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
 | TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
 | TIME7 | **partly fixed** | [a restart of all engines takes 54 s at full size](TIME7-restart-of-all-engines.md) |

@@ -26,6 +26,7 @@ pub fn get_clock_table() -> &'static Table {
         partition_column: None,
         wait_reason: None,
         original_id: None,
+        equal_copies: Vec::new(),
         has_unreadable_values: false,
         unreadable_columns: Vec::new(),
     });

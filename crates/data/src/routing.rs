@@ -1,6 +1,6 @@
 //! Routings: additional copies of a table in the log, each partitioned by the key through which queries reach its rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +50,11 @@ pub struct Routing {
     pub columns: BTreeSet<usize>,
     /// The subset of `columns` that queries may read. Empty until the log has every row.
     pub complete_columns: BTreeSet<usize>,
-    /// `complete_columns` holds from this position on (inclusive). It must be cleared before a fork below it.
+    /// `complete_columns` holds from this position on (inclusive). `withdraw_columns` must precede a fork below it.
     pub complete_position: u64,
+    /// The lower positions from which some of `complete_columns` hold. Empty below cluster version 13.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_positions: BTreeMap<usize, u64>,
 }
 
 /// A fan-out route that has no routing, because replicating its table costs less. Queries read the table instead.
@@ -116,6 +119,24 @@ impl RouteHop {
 impl Routing {
     pub fn is_retired(&self) -> bool {
         self.columns.is_empty()
+    }
+
+    /// Returns whether queries may read some of its columns.
+    pub fn is_readable(&self) -> bool {
+        !self.complete_columns.is_empty()
+    }
+
+    /// Returns the position from which one of `complete_columns` holds.
+    pub fn get_column_position(&self, column: usize) -> u64 {
+        self.earlier_positions.get(&column).copied().unwrap_or(self.complete_position)
+    }
+
+    /// Keeps only the complete columns that hold at `position`, which is below `complete_position`.
+    pub fn withdraw_columns(&mut self, position: u64) {
+        self.earlier_positions.retain(|_, column_position| *column_position <= position);
+        self.complete_columns = self.earlier_positions.keys().copied().collect();
+        self.complete_position = self.earlier_positions.values().copied().max().unwrap_or(self.complete_position);
+        self.earlier_positions.retain(|_, column_position| *column_position < self.complete_position);
     }
 
     /// Returns whether the writer has to visit every row: to copy it, to add columns, or to delete it.

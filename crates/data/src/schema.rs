@@ -112,12 +112,25 @@ pub struct Table {
     /// Queries keep their fingerprints across such a replacement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_id: Option<TableId>,
+    /// Empty, or else ids under which the log has held this table, oldest first and ending with `id`. At its `start_position`, each
+    /// had the same streams and rows as its predecessor, in the columns that queries read before and after. The first entry always
+    /// stays, and others may be omitted. Empty below cluster version 13.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub equal_copies: Vec<TableCopy>,
     /// Whether a row may hold the stand-in for a value that the source could not read. It is set before the first does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unreadable_values: bool,
     /// The indexes of the columns that may hold such a stand-in. If it is empty, as `0a24ba4` left it, all columns may.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreadable_columns: Vec<usize>,
+}
+
+/// One entry of `Table::equal_copies`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableCopy {
+    pub id: TableId,
+    /// The position of the deploy that switched to it, below which no fork goes. It is 0 for the first copy.
+    pub start_position: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +188,22 @@ impl Schema {
     /// Returns a schema without tables that continues the table ids and the cluster version of this one.
     pub fn create_empty_successor(&self) -> Self {
         Self { cluster_version: self.cluster_version, next_table_id: self.next_table_id, ..Self::default() }
+    }
+
+    /// Gives each table with `equal_copies` the id of the first. An engine names its inputs so, which lets them and their views
+    /// continue across the switch to a copy.
+    pub fn use_first_copy_ids(&mut self) {
+        let first_ids =
+            BTreeMap::from_iter(self.tables.iter().filter_map(|it| Some((it.id, it.equal_copies.first()?.id))));
+        let find_id = |id| Some(first_ids.get(&id).copied().unwrap_or(id));
+        let routes = self.routings.iter_mut().map(|it| &mut it.route);
+        for route in routes.chain(self.replicated_routes.iter_mut().map(|it| &mut it.route)) {
+            *route = route.replace_tables(find_id).expect("every table has an id");
+        }
+        for table in &mut self.tables {
+            table.id = table.equal_copies.first().map_or(table.id, |copy| copy.id);
+        }
+        self.tables.sort_by_key(|table| table.id);
     }
 
     /// Returns whether the upstream database may have lost the commit at `position` of `timeline`.
@@ -270,6 +299,16 @@ pub fn get_partition(value: Datum<'_>, partition_count: u32) -> PartitionId {
 }
 
 impl Table {
+    /// Returns the one of `equal_copies` that has the rows at `position`.
+    pub fn find_copy(&self, position: u64) -> Option<TableCopy> {
+        self.equal_copies.iter().rfind(|copy| copy.start_position <= position).copied()
+    }
+
+    /// Returns the id under which the log has the newest rows, also after `Schema::use_first_copy_ids`.
+    pub fn get_log_id(&self) -> TableId {
+        self.equal_copies.last().map_or(self.id, |copy| copy.id)
+    }
+
     pub fn may_be_unreadable(&self, column_index: usize) -> bool {
         self.has_unreadable_values
             && (self.unreadable_columns.is_empty() || self.unreadable_columns.contains(&column_index))

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use livejoin_cluster::{
     Environment, LinkId, LoadedPartitions, Member, MemoryPool, Node, Placement, Priority, RestartingEngines,
 };
-use livejoin_data::StreamId;
+use livejoin_data::{Schema, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
@@ -304,7 +304,7 @@ impl Engine {
 
     /// The deploy is at or below `version`.
     fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: Bytes) {
-        let application = match Application::decode(&encoded) {
+        let application = match Application::decode_with(&encoded, Schema::use_first_copy_ids) {
             Ok(application) => application,
             Err(error) => {
                 // Serving the previous application instead would give wrong answers for the changed queries.
@@ -332,7 +332,7 @@ impl Engine {
                 }
                 replica.previous_deploy_version = replica.newest_deploy_version;
                 replica.newest_deploy_version = replica.newest_deploy_version.max(version);
-                replica.set_application(&mut self.reader, &mut self.gateways, application);
+                replica.set_application(&mut self.reader, &mut self.gateways, application, version);
                 self.fetches.wake_blocked_fetches(environment.get_time());
             }
             None => {

@@ -26,8 +26,16 @@ const RELEASE_COUNT_MAX: usize = 16;
 const DEFERRED_LOAD_COUNT_MAX: usize = 4;
 
 pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
-    let is_partitioned = schema.get_table(input.get_table()).is_some_and(|table| table.partition_column.is_some());
-    InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 } }
+    create_past_source(schema, input, u64::MAX)
+}
+
+/// Returns where the log has the rows of `input` at `position`.
+pub(crate) fn create_past_source(schema: &Schema, input: InputId, position: u64) -> InputSource {
+    let table = schema.get_table(input.get_table());
+    let is_partitioned = table.is_some_and(|table| table.partition_column.is_some());
+    // A routing has no copies, although its table may.
+    let copy = table.filter(|table| table.id == input.get_table()).and_then(|table| table.find_copy(position));
+    InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 }, copy }
 }
 
 fn find_partition(input: InputId) -> Option<PartitionId> {
@@ -48,7 +56,7 @@ pub(crate) struct InputManager {
     /// The owned inputs that are not loaded.
     loading: FxHashSet<InputId>,
     /// The owned inputs that the reader does not follow yet, and when to start loading them.
-    deferred: BTreeMap<InputId, InputSource>,
+    deferred: BTreeSet<InputId>,
     deferred_until: Option<Instant>,
     /// Inputs that lack columns of the current application: waiting, needed by a fetch, and being reloaded.
     stale: BTreeSet<InputId>,
@@ -121,20 +129,19 @@ impl InputManager {
         for input in previous.list_difference(&self.ownership) {
             self.record_change(input);
             self.loading.remove(&input);
-            if self.deferred.remove(&input).is_none() {
+            if !self.deferred.remove(&input) {
                 self.extend_lease(input, now);
             }
         }
         for input in self.ownership.list_difference(&previous) {
             self.record_change(input);
             self.loading.extend((!reader.is_input_loaded(input)).then_some(input));
-            let source = create_source(application.get_schema(), input);
             let is_new_partition = !self.stored_partitions.is_empty()
                 && find_partition(input).is_some_and(|partition| !self.stored_partitions.contains(&partition));
             match self.leases.remove(&input) {
                 Some(_) => {}
-                None if has_served || is_new_partition => _ = self.deferred.insert(input, source),
-                None => reader.follow_input(source, Priority::Background),
+                None if has_served || is_new_partition => _ = self.deferred.insert(input),
+                None => reader.follow_input(create_source(application.get_schema(), input), Priority::Background),
             }
         }
         self.deferred_until =
@@ -204,14 +211,14 @@ impl InputManager {
     }
 
     /// Starts the next deferred loads if they are due and the reader has no other. Returns when to call again.
-    pub fn start_deferred_loads(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
+    pub fn start_deferred_loads(&mut self, reader: &mut LogReader, schema: &Schema, now: Instant) -> Option<Instant> {
         if now < self.deferred_until? {
             return self.deferred_until;
         }
         if !reader.has_active_loads() {
             for _ in 0..DEFERRED_LOAD_COUNT_MAX {
-                let Some((_, source)) = self.deferred.pop_first() else { break };
-                reader.follow_input(source, Priority::Background);
+                let Some(input) = self.deferred.pop_first() else { break };
+                reader.follow_input(create_source(schema, input), Priority::Background);
             }
         }
         self.deferred_until.take_if(|_| self.deferred.is_empty());

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_data::{ChangeReader, InputId};
+use livejoin_data::{ChangeReader, InputId, TableId};
 use livejoin_dataflow::{StoredLayout, WideningOutcome};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_reader::{InvalidationCause, LogReader, SnapshotId, SnapshotOutcome};
@@ -218,6 +218,11 @@ impl EngineReplica {
             .list_inputs(is_outdated)
             .into_iter()
             .for_each(|input| self.requeue_replacement(reader, input));
+    }
+
+    pub fn cancel_table_replacements(&mut self, reader: &mut LogReader, table: TableId) {
+        let inputs = self.replacements.list_inputs(|input, _| input.get_table() == table);
+        inputs.into_iter().for_each(|input| self.requeue_replacement(reader, input));
     }
 
     /// Cancels the replacements whose version `fork` has discarded.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_data::{Change, ChangeReader, InputId, PartitionId, merge_changes};
+use livejoin_data::{Change, ChangeReader, InputId, PartitionId, Schema, Table, merge_changes};
 use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::record::LogId;
@@ -119,7 +119,15 @@ impl EngineReplica {
         }
     }
 
-    pub fn set_application(&mut self, reader: &mut LogReader, gateways: &mut Gateways, application: Arc<Application>) {
+    /// This may reload inputs, so the reader's events must be applied before the dataflow runs again.
+    pub fn set_application(
+        &mut self,
+        reader: &mut LogReader,
+        gateways: &mut Gateways,
+        application: Arc<Application>,
+        version: Version,
+    ) {
+        self.switch_copies(reader, application.get_schema(), version);
         self.past_results.applications.handle_deploy(&self.application, &application);
         let ended_views = self.dataflow.set_application(application.clone());
         self.end_views(gateways, ended_views, &EndCause::QueryChanged);
@@ -130,6 +138,20 @@ impl EngineReplica {
         }
         self.inputs.set_stale_inputs(self.dataflow.list_stale_inputs());
         self.application = application;
+    }
+
+    /// Continues the inputs of each table of which the deploy of `schema` at `version` has a new, equal copy.
+    fn switch_copies(&mut self, reader: &mut LogReader, schema: &Schema, version: Version) {
+        for table in &schema.tables {
+            let previous_id = self.application.get_schema().get_table(table.id).map(Table::get_log_id);
+            let [.., predecessor, copy] = table.equal_copies[..] else { continue };
+            if previous_id != Some(copy.id) {
+                self.cancel_table_replacements(reader, table.id);
+                // The copies are equal only in the columns that queries read. An input without a query has kept others.
+                let is_read = |input| !self.dataflow.get_stored_layout(input).list_indexes().is_empty();
+                reader.switch_table(table.id, copy, version, |it| previous_id == Some(predecessor.id) && is_read(it));
+            }
+        }
     }
 
     /// Returns whether inputs can be loaded.
@@ -258,7 +280,11 @@ impl EngineReplica {
         let storage_deadline =
             self.bases.as_mut().and_then(|bases| bases.run_maintenance(&mut self.dataflow, &self.backlog, reader, now));
         let is_sorting = self.bases.as_ref().is_some_and(|bases| bases.get_sorting_count() >= SORTING_COUNT_MAX);
-        let load_deadline = if is_sorting { None } else { self.inputs.start_deferred_loads(reader, now) };
+        let load_deadline = if is_sorting {
+            None
+        } else {
+            self.inputs.start_deferred_loads(reader, self.application.get_schema(), now)
+        };
         [self.inputs.get_next_expiration(), load_deadline, storage_deadline].into_iter().flatten().min()
     }
 

@@ -177,7 +177,7 @@ async fn withhold_streams(
     let withhold = move |engine: &mut Engine, _: &mut dyn livejoin_cluster::Environment| {
         let resolve_stream = |NamedStream { table, partition }| {
             let schema = engine.get_application().map(|application| application.get_schema());
-            let id = schema.and_then(|schema| schema.find_table(&table)).map(|table| table.id);
+            let id = schema.and_then(|schema| schema.find_table(&table)).map(|table| table.get_log_id());
             id.map(|table| StreamId { table, partition }).ok_or(format!("table {table:?} is not defined"))
         };
         let streams = streams.into_iter().map(resolve_stream).collect::<Result<Vec<_>, _>>()?;

@@ -118,7 +118,7 @@ impl Engine {
         let fingerprints = readers.chain(delayed.waiting_fingerprints.iter().copied());
         let query_names: BTreeSet<_> = fingerprints.map(|it| &replica.views.queries[&it].query.name).collect();
         json!({
-            "table": replica.application.get_schema().get_table(delayed.stream.table).map(|table| &table.name),
+            "table": replica.application.get_schema().get_table(delayed.input.get_table()).map(|table| &table.name),
             "partition": delayed.stream.partition,
             "shard": self.get_shard(delayed.stream),
             "cause": delayed.cause,

@@ -507,6 +507,7 @@ fn build_table(
         partition_column: None,
         wait_reason: None,
         original_id: None,
+        equal_copies: Vec::new(),
         has_unreadable_values: false,
         unreadable_columns: Vec::new(),
     })

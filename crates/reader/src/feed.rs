@@ -4,14 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
-use livejoin_data::{InputId, StreamId};
+use livejoin_data::{InputId, StreamId, TableCopy, TableId};
 use livejoin_progress::{ProgressError, Version};
 use livejoin_protocol::reader::{FeedStart, FilteredRecord, ReaderRequest, RecordRange};
 use livejoin_protocol::record::{LogState, PartEntry, PartId, RecordBody, RecordPoint};
 use smallvec::SmallVec;
 
 use crate::event::{InvalidationCause, ReaderEvent, RestartCause};
-use crate::inputs::{Input, InputSource, Phase};
+use crate::inputs::{Input, InputSource, Phase, Priority};
 use crate::loads::LoadPoint;
 use crate::reader::LogReader;
 use crate::record_times::RecordTime;
@@ -27,6 +27,11 @@ const THROUGHPUT_ACTIVE_STREAM_COUNT_MAX: usize = 512;
 pub(crate) struct Feed {
     pub server_index: Option<usize>,
     is_open: bool,
+    /// Set from the switch of inputs to other streams until the server has reopened the feed. Its records lack those streams, and
+    /// are ignored.
+    is_outdated: bool,
+    /// Those streams, until they are requested.
+    switched_streams: Vec<StreamId>,
     pub is_awaiting_fork: bool,
     /// Whether the server has sent `ReaderResponse::ProgressPaced`.
     pub is_paced: bool,
@@ -78,6 +83,7 @@ impl LogReader {
     pub(crate) fn handle_feed_lost(&mut self) {
         (self.feed.server_index, self.feed.is_open, self.feed.is_awaiting_fork) = (None, false, false);
         self.feed.is_paced = false;
+        self.feed.is_outdated = false;
         self.feed.requested_version = None;
         while let Some((request_id, inputs)) = self.feed.requests.pop_front() {
             for source in self.get_requested_sources(request_id, &inputs) {
@@ -91,6 +97,7 @@ impl LogReader {
         let (state, cause) = match start {
             FeedStart::Resumed => {
                 self.feed.is_open = self.state.is_some();
+                self.feed.is_outdated = false;
                 self.feed.expired_servers.clear();
                 return;
             }
@@ -142,6 +149,7 @@ impl LogReader {
     pub(crate) fn update_filter(&mut self, environment: &mut dyn Environment) {
         let Some(feed_index) = self.feed.get_open_server() else { return };
         self.unfollow_released_streams(environment, feed_index);
+        self.follow_switched_streams(environment, feed_index);
         while !self.feed.urgent_queue.is_empty() {
             self.follow_group(environment, feed_index, |feed| feed.urgent_queue.pop_front());
         }
@@ -156,6 +164,44 @@ impl LogReader {
                 < active_stream_count_max
         {
             self.follow_group(environment, feed_index, |feed| feed.background_queue.pop_front());
+        }
+    }
+
+    /// Makes the followed inputs of `table` read `copy`, to which the deploy at `version` has switched. Must be called at that event.
+    ///
+    /// An input for which `is_equal` holds keeps its rows, if it is loaded and no later record has arrived. Others are invalidated.
+    pub fn switch_table(
+        &mut self,
+        table: TableId,
+        copy: TableCopy,
+        version: Version,
+        is_equal: impl Fn(InputId) -> bool,
+    ) {
+        let head = self.state.as_ref().expect("a deploy comes from a log").head;
+        let inputs = self.inputs.get_inputs().filter(|input| input.source.input.get_table() == table);
+        for (previous, phase) in Vec::from_iter(inputs.map(|input| (input.source, input.phase))) {
+            let (input, source) = (previous.input, InputSource { copy: Some(copy), ..previous });
+            if phase == Phase::Live && head.version == version && is_equal(input) {
+                self.inputs.switch_source(source, head.index);
+                self.feed.released_streams.extend(previous.get_streams());
+                self.feed.switched_streams.extend(source.get_streams());
+                self.feed.is_outdated = true;
+            } else {
+                self.unfollow_input(input);
+                self.follow_input(source, Priority::Background);
+                self.events.push_back(ReaderEvent::Invalidated { input, cause: InvalidationCause::Requested });
+            }
+        }
+    }
+
+    fn follow_switched_streams(&mut self, environment: &mut dyn Environment, feed_index: usize) {
+        let streams = std::mem::take(&mut self.feed.switched_streams);
+        let Some(state) = self.state.as_ref().filter(|_| !streams.is_empty()) else { return };
+        self.request_pushes(environment, streams.iter().copied());
+        // A feed that was opened since the switch has the streams.
+        if self.feed.is_outdated {
+            let resume = Some((state.log_id, state.head));
+            self.servers.send_request(environment, feed_index, ReaderRequest::OpenFeed { resume, streams });
         }
     }
 
@@ -210,8 +256,7 @@ impl LogReader {
     /// Loads an input that the filter includes as of the head, which is exactly where its records continue.
     pub(crate) fn start_loading(&mut self, source: InputSource) {
         let state = self.state.as_ref().expect("the feed is open");
-        let (head, held) =
-            (state.head, self.held_inputs.take_load_start(source.input, state.head.version, &state.timelines));
+        let (head, held) = (state.head, self.held_inputs.take_load_start(source, state.head.version, &state.timelines));
         self.inputs.reset_input(source, Phase::Loading, head);
         self.held_inputs.sample_head(head, true);
         self.loads.start_load(source, None, LoadPoint::for_record(head), held);
@@ -220,7 +265,9 @@ impl LogReader {
     /// Applies `range`, or returns an error if it does not continue the chain. The feed must then be reopened: the
     /// log either confirms the reader's head and resends what follows, or reports that it has diverged.
     pub(crate) fn handle_records(&mut self, range: RecordRange, now: Instant) -> Result<(), String> {
-        let Some(state) = self.state.as_ref().filter(|_| self.feed.is_open) else { return Ok(()) };
+        let Some(state) = self.state.as_ref().filter(|_| self.feed.is_open && !self.feed.is_outdated) else {
+            return Ok(());
+        };
         validate_range(&range, state.head)?;
         if range.through.index > state.head.index {
             self.metrics.progress_messages.inc();

@@ -9,6 +9,8 @@ use livejoin_protocol::reader::HeldPoint;
 use livejoin_protocol::record::RecordPoint;
 use rustc_hash::FxHashMap;
 
+use crate::inputs::InputSource;
+
 /// The records between two samples, unless a load has started between them.
 const SAMPLE_RECORD_COUNT: u64 = 64;
 /// Covers over 10 minutes at the highest rate of records, which exceeds the age of any version that needs a proof.
@@ -62,19 +64,20 @@ impl HeldInputs {
         sample_count.checked_sub(1).map_or(0, |index| self.samples[index].index)
     }
 
-    /// Forgets the held rows of `input`. If the history of `log_head` contains their version, returns how far they and the held
+    /// Forgets the held rows of `source`. If the history of `log_head` contains their version, returns how far they and the held
     /// intervals reach without a gap.
     pub fn take_load_start(
         &mut self,
-        input: InputId,
+        source: InputSource,
         log_head: Version,
         timelines: &TimelineHistory,
     ) -> Option<LoadStart> {
-        let intervals = self.intervals.remove(&input).unwrap_or_default();
+        let intervals = self.intervals.remove(&source.input).unwrap_or_default();
         let is_in_log = |version, proof: VersionProof| {
             version <= log_head && self.epochs.find_epoch_id(version) == Some(proof.epoch_id)
         };
-        let rows = self.inputs.remove(&input)?;
+        let rows =
+            self.inputs.remove(&source.input).filter(|rows| rows.version.position >= source.get_start_position())?;
         if !is_in_log(rows.version, rows.proof) || timelines.is_discarded(rows.version) {
             return None;
         }
@@ -131,7 +134,9 @@ mod tests {
             let interval = VersionInterval { previous, version, head: version, proof: create_proof(epoch_id) };
             held.intervals.entry(input).or_default().push((interval, changes.into()));
         }
-        let start = held.take_load_start(input, Version::new(2, 40), &timelines).unwrap();
+        let start = held
+            .take_load_start(InputSource { input, partition_count: 1, copy: None }, Version::new(2, 40), &timelines)
+            .unwrap();
         let positions = Vec::from_iter(start.changes.iter().flat_map(|it| ChangeReader::new(it)).map(|it| it.position));
         assert_eq!(start.point.position, positions.last().copied().unwrap_or(12));
         positions

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
-use livejoin_data::{InputId, PartitionId, StreamId};
+use livejoin_data::{InputId, PartitionId, StreamId, TableCopy, TableId};
 use livejoin_progress::{FrontierTracker, ProgressError, Version};
 use livejoin_protocol::record::{PartId, RecordPoint};
 use rustc_hash::FxHashMap;
@@ -26,15 +26,30 @@ const SLOT_BYTES: usize = 160;
 pub struct InputSource {
     pub input: InputId,
     pub partition_count: u32,
+    /// The table that has its rows in the log. `None` for that of `input`.
+    pub copy: Option<TableCopy>,
 }
 
 impl InputSource {
+    pub fn from_stream(stream: StreamId) -> Self {
+        Self { input: InputId::Stream(stream), partition_count: 1, copy: None }
+    }
+
+    /// Returns the lowest position at which the consumer's rows can be continued by the changes of this source.
+    pub fn get_start_position(self) -> u64 {
+        self.copy.map_or(0, |copy| copy.start_position)
+    }
+
+    fn get_log_table(self) -> TableId {
+        self.copy.map_or(self.input.get_table(), |copy| copy.id)
+    }
+
     pub(crate) fn get_streams(self) -> impl ExactSizeIterator<Item = StreamId> {
         let partitions = match self.input {
             InputId::Stream(stream) => stream.partition.0..stream.partition.0 + 1,
             InputId::Table(_) => 0..self.partition_count,
         };
-        partitions.map(move |partition| StreamId { table: self.input.get_table(), partition: PartitionId(partition) })
+        partitions.map(move |partition| StreamId { table: self.get_log_table(), partition: PartitionId(partition) })
     }
 }
 
@@ -59,6 +74,8 @@ pub(crate) struct Input {
     pub phase: Phase,
     /// The record as of which the rows are loaded. Meaningful from `Phase::Loading` on.
     pub start: RecordPoint,
+    /// The index of the last deploy at which a live input has switched to another copy, or 0. Earlier records name earlier copies.
+    switch_index: u64,
     /// The version and the index of the newest record after `start` that named or rewound the input.
     newest_record: Option<(Version, u64)>,
     /// At or above the position of the newest change in the loaded rows.
@@ -103,13 +120,20 @@ pub(crate) struct RecordParts {
 
 pub(crate) struct Inputs {
     inputs: FxHashMap<InputId, Input>,
+    /// The table of the inputs that follow or have followed each `InputSource::copy`.
+    input_tables: FxHashMap<TableId, TableId>,
     pub tracker: FrontierTracker<InputId, RecordParts>,
     pub pending_bytes: usize,
 }
 
 impl Inputs {
     pub fn new(committed: Version) -> Self {
-        Self { inputs: FxHashMap::default(), tracker: FrontierTracker::new(committed), pending_bytes: 0 }
+        Self {
+            inputs: FxHashMap::default(),
+            input_tables: FxHashMap::default(),
+            tracker: FrontierTracker::new(committed),
+            pending_bytes: 0,
+        }
     }
 
     pub fn get_input(&self, input: InputId) -> Option<&Input> {
@@ -122,18 +146,42 @@ impl Inputs {
 
     /// Returns the inputs that contain `stream` and for which `predicate` holds.
     pub fn find_inputs(&self, stream: StreamId, predicate: impl Fn(&Input) -> bool) -> SmallVec<[InputId; 2]> {
-        let candidates = [InputId::Stream(stream), InputId::Table(stream.table)].into_iter();
+        self.find_table_inputs(stream, |input| input.source.get_log_table() == stream.table && predicate(input))
+    }
+
+    /// As `find_inputs`, for those that contained the stream of `id` at its record.
+    pub fn find_part_inputs(&self, id: PartId, predicate: impl Fn(&Input) -> bool) -> SmallVec<[InputId; 2]> {
+        self.find_table_inputs(id.stream, |input| {
+            (input.source.get_log_table() == id.stream.table || id.record_index <= input.switch_index)
+                && predicate(input)
+        })
+    }
+
+    /// As `find_inputs`, for those that contain the partition of `stream` in any copy of its table.
+    fn find_table_inputs(&self, stream: StreamId, predicate: impl Fn(&Input) -> bool) -> SmallVec<[InputId; 2]> {
+        let table = self.input_tables.get(&stream.table).copied().unwrap_or(stream.table);
+        let candidates = [InputId::Stream(StreamId { table, ..stream }), InputId::Table(table)].into_iter();
         candidates.filter(|input| self.inputs.get(input).is_some_and(&predicate)).collect()
+    }
+
+    /// Continues a live input from `source` after the record at `switch_index`.
+    pub fn switch_source(&mut self, source: InputSource, switch_index: u64) {
+        self.input_tables.extend(source.copy.map(|copy| (copy.id, source.input.get_table())));
+        let input = self.inputs.get_mut(&source.input).expect("only a followed input is switched");
+        input.source = source;
+        input.switch_index = switch_index;
     }
 
     /// Adds the input, or discards its progress, and enters `phase` at the record `start`.
     pub fn reset_input(&mut self, source: InputSource, phase: Phase, start: RecordPoint) {
         self.remove_input(source.input);
+        self.input_tables.extend(source.copy.map(|copy| (copy.id, source.input.get_table())));
         let last_loaded_position = start.version.position;
         let input = Input {
             source,
             phase,
             start,
+            switch_index: 0,
             newest_record: None,
             last_loaded_position,
             pending_bytes: 0,

@@ -213,7 +213,7 @@ impl LogReader {
     /// Handles a part whose record has arrived.
     fn match_part(&mut self, id: PartId, changes: &Bytes, was_fetched: bool) {
         let inputs =
-            self.inputs.find_inputs(id.stream, |input| input.is_started() && input.start.index < id.record_index);
+            self.inputs.find_part_inputs(id, |input| input.is_started() && input.start.index < id.record_index);
         if inputs.is_empty() {
             self.metrics.unused_parts.inc();
         }
@@ -252,7 +252,7 @@ impl LogReader {
             self.parts.awaiting_fetch.push_front(Retry { id: *id, deadline: now, is_requested: true });
         }
         for id in expired {
-            for input in self.inputs.find_inputs(id.stream, |_| true) {
+            for input in self.inputs.find_part_inputs(*id, |_| true) {
                 if self.inputs.is_part_missing(input, *id) {
                     self.reload_input(input, InvalidationCause::Lag);
                 }
@@ -330,7 +330,7 @@ impl LogReader {
         let oldest_record_index = due.iter().map(|retry| retry.id.record_index).min();
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, Retry { id, is_requested, .. }) in due.into_iter().enumerate() {
-            let inputs = self.inputs.find_inputs(id.stream, |_| true);
+            let inputs = self.inputs.find_part_inputs(id, |_| true);
             if !inputs.iter().any(|&input| self.inputs.is_part_awaited(input, id)) {
                 backlog.remove(&id);
                 continue;

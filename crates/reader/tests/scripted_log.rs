@@ -140,8 +140,7 @@ impl Script {
 
     fn request_follow(&mut self) {
         for stream in [ISSUES, COMMENTS] {
-            self.reader
-                .follow_input(InputSource { input: InputId::Stream(stream), partition_count: 1 }, Priority::Urgent);
+            self.reader.follow_input(InputSource::from_stream(stream), Priority::Urgent);
         }
         self.reader.poll(&mut self.network);
     }
@@ -151,7 +150,7 @@ impl Script {
         let topology = LogTopology { servers: self.servers.clone(), shard_count: SHARD_COUNT };
         let mut streams = (0..100).map(|index| StreamId { partition: PartitionId(index), ..ISSUES });
         let stream = streams.find(|stream| topology.get_shard(*stream) == 1).unwrap();
-        self.reader.follow_input(InputSource { input: InputId::Stream(stream), partition_count: 1 }, Priority::Urgent);
+        self.reader.follow_input(InputSource::from_stream(stream), Priority::Urgent);
         self.reader.poll(&mut self.network);
         let mut push_requests = self.network.requests.clone();
         push_requests.retain(|(_, request)| matches!(request, ReaderRequest::PushParts { .. }));
@@ -374,7 +373,7 @@ fn load_more_background_streams_at_once_for_throughput() {
     let mut script = Script::start(usize::MAX);
     for partition in (0..1000).map(PartitionId) {
         let input = InputId::Stream(StreamId { partition, ..ISSUES });
-        script.reader.follow_input(InputSource { input, partition_count: 1 }, Priority::Background);
+        script.reader.follow_input(InputSource { input, partition_count: 1, copy: None }, Priority::Background);
     }
     let count_requested_streams = |script: &mut Script| -> usize {
         script.reader.poll(&mut script.network);

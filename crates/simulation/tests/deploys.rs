@@ -398,7 +398,6 @@ fn resume_from_the_newest_base_after_a_rollback_restores_a_column() {
 }
 
 #[test]
-#[should_panic(expected = "N522: an unchanged query waits while the engine loads the copy of its table")]
 fn deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded() {
     let mut simulation = start_with_stored_issues(Upstream::Postgres, 4000);
     let node = simulation.cluster.list_nodes(Role::Engine).start;
@@ -435,6 +434,8 @@ fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
 #[test]
 fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() {
     let mut simulation = start_with_stored_issues(Upstream::Postgres, 1);
+    deploy_further_column(&mut simulation);
+    simulation.run_for(10 * SECOND);
     let create_issue_with_priority = |id: i64| {
         Operation::create_insert(Table::Issues, -10_000 - id, &[(Column::TeamId, 0), (Column::Priority, id % 10)])
     };
@@ -443,7 +444,8 @@ fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() 
     simulation.tabs[0].offline_until = Duration::MAX;
     simulation.tabs[0].disconnect(&mut simulation.cluster);
     commit_operations(&mut simulation, vec![create_issue(20_000, 0)]);
-    deploy_further_column(&mut simulation);
+    // Unlike that for a deploy, this copy does not continue its predecessor.
+    simulation.cluster.postgres.rewrite_column(Table::Issues, Column::Estimate);
     simulation.run_for(20 * SECOND);
     commit_operations(&mut simulation, vec![create_issue(20_001, 0)]);
     simulation.run_for(SECOND);

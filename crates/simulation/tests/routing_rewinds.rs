@@ -143,3 +143,27 @@ fn bound_the_rows_that_a_rewind_to_before_a_routing_loads() {
         "N761: a rewind to before a routing loads an unchanged table again: {byte_counts:?} bytes"
     );
 }
+
+#[test]
+fn keep_the_earlier_columns_of_a_routing_at_a_rewind_to_before_a_further_one() {
+    let (mut simulation, _) = start_simulation(200, None);
+    let view = View { query: Query::Inbox, team_id: 0, user_id: 0 };
+    let Simulation { history, writers, cluster, .. } = &mut simulation;
+    let (fork, routing_position) =
+        (history.get_head().point.version, view.get_routing_position(history.get_head().deployment));
+    writers.send_control_request(cluster, || {
+        let mut source = Variant::default().create_source(4);
+        let inbox = source.queries_sql.split("-- name: inbox").nth(1).unwrap().split(';').next().unwrap();
+        source.queries_sql += &format!("\n-- name: teams{};", inbox.replacen("SELECT ", "SELECT c.team_id, ", 1));
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
+    });
+    simulation.run_for(10 * SECOND);
+    assert!(view.get_routing_position(simulation.history.get_head().deployment) > fork.position);
+
+    request_rewind(&mut simulation, fork);
+    let fork_record = simulation.history.records.iter().rfind(|record| record.is_fork).unwrap();
+    let position = view.get_routing_position(fork_record.deployment);
+    assert_eq!(position, routing_position, "N761: the unchanged query has lost its routing");
+    commit_operations(&mut simulation, [create_comment(100, 0)]);
+    simulation.verify_convergence();
+}

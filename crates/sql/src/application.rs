@@ -249,8 +249,14 @@ impl Application {
     /// A stored query that this build refuses fails alone, with the queries that it guards: [`Self::get_query`] returns
     /// the cause.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let EncodedApplication { writer_state, initial_time_us, schema, queries_sql } =
+        Self::decode_with(bytes, |_| {})
+    }
+
+    /// As `decode`, but calls `edit_schema` before the queries are compiled.
+    pub fn decode_with(bytes: &[u8], edit_schema: impl FnOnce(&mut Schema)) -> Result<Self, DecodeError> {
+        let EncodedApplication { writer_state, initial_time_us, mut schema, queries_sql } =
             EncodedApplication::decode(bytes)?;
+        edit_schema(Arc::make_mut(&mut schema));
         let application = Self { writer_state, initial_time_us, ..Self::compile_each_query(schema, &queries_sql)? };
         let has_unverified_rows = bytes[0] == 1 && application.is_from_postgres();
         Ok(if has_unverified_rows { application.mark_tables_unverified() } else { application })

@@ -18,11 +18,21 @@ impl Application {
     ///
     /// Omits the fan-out routes of a table that every engine holds anyway.
     pub fn list_required_routings(&self) -> RequiredRoutings {
+        self.list_routings_after(&Schema::default())
+    }
+
+    /// As `list_required_routings`, but omits no route whose routing in `deployed` is readable. Its queries would otherwise wait
+    /// until the engines have loaded the table.
+    pub fn list_routings_after(&self, deployed: &Schema) -> RequiredRoutings {
         let spread_queries =
             self.list_queries().iter().filter(|it| !it.plan.parameters.is_empty() || it.partition_value.is_some());
         let replicated_scans = spread_queries.flat_map(|query| query.list_scans()).filter(|it| it.is_replicated());
         let replicated_tables: BTreeSet<_> = replicated_scans.map(|scan| scan.table).collect();
-        let is_useful = |route: &&Route| !route.has_fan_out() || !replicated_tables.contains(&route.table);
+        let is_useful = |route: &&Route| {
+            !route.has_fan_out()
+                || !replicated_tables.contains(&route.table)
+                || deployed.find_routing(route).is_some_and(Routing::is_readable)
+        };
         let mut routings = RequiredRoutings::new();
         for scan in self.list_queries().iter().flat_map(|query| query.list_scans()) {
             if let Some(route) = scan.route.as_ref().filter(is_useful) {
@@ -43,12 +53,12 @@ impl Application {
     }
 }
 
-/// Returns `schema` with the routings that were not complete at `position` hidden from queries, or `None` if it has
-/// none. The result must be deployed before a fork at `position`, since a fork keeps the application.
+/// Returns `schema` with the columns of routings that were not complete at `position` hidden from queries, or `None` if it
+/// has none. The result must be deployed before a fork at `position`, since a fork keeps the application.
 pub fn withdraw_routings(schema: &Schema, position: u64) -> Option<Schema> {
-    let is_affected = |routing: &Routing| !routing.complete_columns.is_empty() && routing.complete_position > position;
+    let is_affected = |routing: &Routing| routing.is_readable() && routing.complete_position > position;
     let mut schema = schema.routings.iter().any(is_affected).then(|| schema.clone())?;
-    schema.routings.iter_mut().filter(|routing| is_affected(routing)).for_each(|it| it.complete_columns.clear());
+    schema.routings.iter_mut().filter(|routing| is_affected(routing)).for_each(|it| it.withdraw_columns(position));
     Some(schema)
 }
 

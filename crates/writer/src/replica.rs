@@ -214,7 +214,7 @@ impl WriterReplica {
         let reader = self.reader.as_mut().expect("the replica follows the log");
         for stream in list_streams(None) {
             reader.unfollow_input(InputId::Stream(stream));
-            reader.follow_input(get_source(stream), Priority::Background);
+            reader.follow_input(InputSource::from_stream(stream), Priority::Background);
             self.store.clear_stream(stream);
             self.unloaded_streams.insert(stream);
         }
@@ -319,8 +319,9 @@ impl WriterReplica {
         let mut stored_streams = list_streams(application.as_deref());
         stored_streams.retain(|stream| self.store.has_table(stream.table));
         let head_position = state.head.version.position;
-        let get_input =
-            |&stream: &StreamId| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
+        let get_input = |&stream: &StreamId| {
+            (InputSource::from_stream(stream), self.store.get_last_change_position(stream).min(head_position))
+        };
         let inputs = stored_streams.iter().map(get_input);
         let mut reader = LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs);
         reader.prefer_throughput();
@@ -522,7 +523,7 @@ impl WriterReplica {
             self.unloaded_streams.remove(stream);
         }
         for &stream in new_streams.difference(old_streams) {
-            reader.follow_input(get_source(stream), Priority::Background);
+            reader.follow_input(InputSource::from_stream(stream), Priority::Background);
             self.unloaded_streams.insert(stream);
         }
     }
@@ -534,8 +535,4 @@ pub fn list_streams(application: Option<&Application>) -> BTreeSet<StreamId> {
     let user_streams = schemas.flat_map(|schema| schema.tables.iter().flat_map(|table| schema.list_streams(table)));
     let get_system_stream = |partition| StreamId { table: SYSTEM_TABLE, partition: PartitionId(partition) };
     (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain([CLOCK_STREAM]).chain(user_streams).collect()
-}
-
-fn get_source(stream: StreamId) -> InputSource {
-    InputSource { input: InputId::Stream(stream), partition_count: 1 }
 }

@@ -186,13 +186,14 @@ impl Histories {
                 continue;
             };
             let (source, layout) = (*source, layout.clone());
-            let waiters = group.waiters.values().filter(|waiter| waiter.layout.is_same(&layout));
+            let waiters =
+                group.waiters.values().filter(|waiter| waiter.source == source && waiter.layout.is_same(&layout));
             let mut positions = Vec::from_iter(waiters.map(|waiter| waiter.position));
             positions.sort_unstable();
             let oldest = Version::new(key.timeline, positions[if group.has_expired { positions.len() / 2 } else { 0 }]);
             let newest = Version::new(key.timeline, positions[positions.len() - 1]);
             let store = self.select_store(key.medium, disk_store.as_deref_mut());
-            let (base, held_rows) = find_base(store, reader, key.input, &layout, oldest..=newest).unzip();
+            let (base, held_rows) = find_base(store, reader, source, &layout, oldest..=newest).unzip();
             let snapshot = reader.read_snapshot_from_held_rows([(source, held_rows)], oldest, Some(newest.position));
             let id = HistoryId(snapshot.0);
             store.start_history(id, key.input, &layout);
@@ -291,11 +292,11 @@ fn open_memory_store(now: Instant) -> (Store, MemoryDisk) {
     (store, disk)
 }
 
-/// Returns a base of `input` with the columns of `layout`, from which the changes of the log lead to all `versions`.
+/// Returns a base of `source` with the columns of `layout`, from which the changes of the log lead to all `versions`.
 fn find_base(
     store: &Store,
     reader: &LogReader,
-    input: InputId,
+    source: InputSource,
     layout: &StoredLayout,
     versions: RangeInclusive<Version>,
 ) -> Option<(BaseHandle, HeldRows)> {
@@ -306,9 +307,12 @@ fn find_base(
     let get_surviving_position =
         |base: &BaseVersion| timelines.get_surviving_position(base.version, timelines.get_current_timeline());
     // A rewind lowers `last_change_position` of a later base that still holds the discarded changes, but that has no proof.
-    let is_in_history =
-        |base: &BaseVersion| base.proof.is_some() && base.last_change_position <= get_surviving_position(base);
-    let (handle, base) = store.find_base(input, *versions.start(), &layout.list_columns(), is_in_history)?;
+    let is_in_history = |base: &BaseVersion| {
+        base.proof.is_some()
+            && base.version.position >= source.get_start_position()
+            && base.last_change_position <= get_surviving_position(base)
+    };
+    let (handle, base) = store.find_base(source.input, *versions.start(), &layout.list_columns(), is_in_history)?;
     let version = Version::new(base.version.timeline, get_surviving_position(&base));
     Some((handle, HeldRows { version, proof: base.proof? }))
 }

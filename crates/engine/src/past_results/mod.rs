@@ -26,7 +26,7 @@ use self::applications::{PastApplication, PastApplications};
 use self::evaluations::Evaluations;
 use self::histories::{Histories, HistoryKey, HistoryOutcome, Medium, Waiter};
 use crate::fetches::FetchId;
-use crate::input_manager::create_source;
+use crate::input_manager::create_past_source;
 use crate::metrics::EngineMetrics;
 
 /// Bounds the evaluations that one poll starts.
@@ -224,7 +224,8 @@ impl PastResults {
         let schema = task.application.as_ref().map_or(context.application, |it| &it.application).get_schema();
         for (input, layout) in missing_inputs {
             task.inputs.insert(input, None);
-            let waiter = Waiter { position: task.request.as_of.position, source: create_source(schema, input), layout };
+            let position = task.request.as_of.position;
+            let waiter = Waiter { position, source: create_past_source(schema, input, position), layout };
             self.histories.add_waiter(task.get_history_key(input), fetch, waiter);
         }
         Ok(None)

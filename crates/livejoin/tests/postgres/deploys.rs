@@ -127,7 +127,6 @@ fn resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table()
 }
 
 #[test]
-#[should_panic(expected = "N151: a restarted engine resets a resume that has missed a change before the copy")]
 fn resume_across_a_missed_change_a_copy_and_a_restart() {
     let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"], true);
     let message = "N151: a restarted engine resets a resume that has missed a change before the copy";

@@ -36,7 +36,8 @@ impl Node for TableScan {
             match event {
                 ReaderEvent::Restarted(_) => {
                     let inputs = (1..=TABLE_ID_MAX).map(|id| InputId::Table(TableId(id)));
-                    let sources = inputs.map(|input| InputSource { input, partition_count: PARTITION_COUNT });
+                    let sources =
+                        inputs.map(|input| InputSource { input, partition_count: PARTITION_COUNT, copy: None });
                     self.reader.read_snapshot(sources, self.reader.get_log_state().unwrap().head.version, None);
                 }
                 ReaderEvent::SnapshotRows { input, rows, .. } if !rows.is_empty() => {

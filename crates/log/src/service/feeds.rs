@@ -118,6 +118,15 @@ fn filter_record(record: &Record, body: RecordBody) -> FilteredRecord {
     FilteredRecord { index, previous_version, version: record.version, unix_time_us: record.unix_time_us, body }
 }
 
+/// Removes and returns the start of `range` through its first deploy, unless it ends there. A reader can then reopen its feed at
+/// the deploy, with the streams of the new application.
+fn split_after_deploy(range: &mut RecordRange, replica: &LogReplica) -> Option<RecordRange> {
+    let index = range.records.iter().position(|record| matches!(record.body, RecordBody::Deploy(_)))?;
+    let through = replica.get_log().get_point(range.records[index].index).filter(|point| *point != range.through)?;
+    let previous = std::mem::replace(&mut range.previous, through);
+    Some(RecordRange { previous, records: range.records.drain(..=index).collect(), through })
+}
+
 impl Feeds {
     pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
         self.readers.iter().map(|(_, reader)| reader.link)
@@ -165,6 +174,8 @@ impl Feeds {
         let reader = &mut self.readers[key];
         reader.feed = Feed::Opening { resume, is_confirmed: false, follow_request_ids: Vec::new() };
         reader.is_pacing_announced = false;
+        // An open feed may have some of this round.
+        reader.records.clear();
         replica.request_confirmation(reader.link, Waiter::Feed);
         self.is_dirty = true;
     }
@@ -431,7 +442,7 @@ impl Reader {
         replica: &mut LogReplica,
         catch_up: Option<CatchUp<'_>>,
     ) {
-        let records = self.take_record_range(environment, replica, catch_up);
+        let mut records = self.take_record_range(environment, replica, catch_up);
         let (now, epochs) = (environment.get_time(), &replica.get_state().epochs);
         if records.is_some() && self.sent_epoch_id != epochs.get_newest_id() {
             self.sent_epoch_id = epochs.get_newest_id();
@@ -440,17 +451,24 @@ impl Reader {
         let has_progress = records.as_ref().is_some_and(|range| range.previous != range.through);
         let attestation = replica.probes.take_attestation(&mut self.probes);
         if self.push_bytes.take().is_some() || has_progress || attestation.is_some() || self.is_heartbeat_due(now) {
-            replica.metrics.sent_batches.inc();
             replica.metrics.pushed_parts.inc_by(self.parts.len() as u64);
-            let (parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
+            let (mut parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
             let is_in_contact = replica.consensus.is_in_contact(now) && replica.confirmations.is_caught_up();
             let writer_status = replica.writer_status.and_then(|(status, received_at)| {
                 (is_in_contact && now < received_at + WRITER_LAG_THRESHOLD).then_some(status)
             });
             let is_leader = replica.consensus.is_leader();
-            let batch =
-                FeedBatch { records, parts, applied_index, is_in_contact, is_leader, writer_status, attestation };
-            environment.send_message(self.link, ReaderResponse::Batch(batch).into());
+            let mut send_range = |records, attestation| {
+                replica.metrics.sent_batches.inc();
+                let parts = std::mem::take(&mut parts);
+                let batch =
+                    FeedBatch { records, parts, applied_index, is_in_contact, is_leader, writer_status, attestation };
+                environment.send_message(self.link, ReaderResponse::Batch(batch).into());
+            };
+            while let Some(prefix) = records.as_mut().and_then(|range| split_after_deploy(range, replica)) {
+                send_range(Some(prefix), None);
+            }
+            send_range(records, attestation);
             self.sent_at = Some(now);
         }
     }

@@ -96,7 +96,7 @@ impl Cleanup {
             let group =
                 self.unrequested_streams.drain(self.unrequested_streams.len().saturating_sub(GROUP_STREAM_COUNT)..);
             self.requested_count = group.len();
-            let sources = group.map(|stream| InputSource { input: InputId::Stream(stream), partition_count: 1 });
+            let sources = group.map(InputSource::from_stream);
             self.reader.read_snapshot(sources, version, None);
         }
         self.reader.poll(environment)

@@ -70,14 +70,15 @@ impl Ingest<'_> {
     /// Returns the schema of `application` with its routings and those of the pending deploy, for a deploy at `position`.
     pub(super) fn plan_routings(&mut self, application: &Application, position: u64) -> Schema {
         let mut schema = Schema::clone(application.get_schema());
-        let mut required = application.list_required_routings();
+        let mut previous = Schema::clone(self.replica.get_router().get_schema());
+        previous.routings =
+            previous.routings.iter().filter_map(|routing| self.carry_routing(routing, &schema)).collect();
+        let mut required = application.list_routings_after(&previous);
         for (route, columns) in self.get_tables().list_target_routings() {
             required.entry(route).or_default().extend(columns);
         }
         required.retain(|route, _| route.list_tables().all(|id| self.get_tables().is_routable(id)));
-        let mut previous = Schema::clone(self.replica.get_router().get_schema());
-        let routings = previous.routings.iter().filter_map(|routing| self.carry_routing(routing, &schema));
-        previous.routings = routings.filter(|routing| required.contains_key(&routing.route)).collect();
+        previous.routings.retain(|routing| required.contains_key(&routing.route));
         self.add_routings(&mut schema, &required, &previous, position);
         schema
     }

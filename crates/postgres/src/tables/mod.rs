@@ -11,6 +11,7 @@ mod backfill;
 mod contention;
 mod converter;
 mod copy;
+mod equal_copies;
 mod large_writes;
 mod layout;
 mod membership;

@@ -8,6 +8,7 @@ use livejoin_sql::{Application, Query, RequiredRoutings};
 use livejoin_writer::WriterReplica;
 
 use super::copy::TableCopy;
+use super::equal_copies::list_equal_copies;
 use super::query_waits::has_query_waits;
 use super::{CopiedRow, CopySnapshot, Mappings, Tables, WaitReasons, add_query_waits};
 use crate::mapping::TableMapping;
@@ -284,6 +285,11 @@ impl Tables {
             for (&index, column) in copy.iter().flat_map(|copy| &copy.revision.columns) {
                 table.columns[index].is_nullable = column.is_nullable;
             }
+        }
+        for index in 0..schema.tables.len() {
+            let table = &schema.tables[index];
+            let predecessor_id = self.find_copy(&table.name, true).and_then(|copy| copy.predecessor_id);
+            schema.tables[index].equal_copies = list_equal_copies(deployed, &schema, table, predecessor_id, position);
         }
         schema.tables.sort_by_key(|table| table.id);
         let last_id = schema.tables.last().map_or(0, |table| table.id.0);

@@ -53,7 +53,7 @@ impl<Caller> Primary<Caller> {
         environment: &dyn Environment,
         target: &Application,
     ) -> Option<Application> {
-        let required = target.list_required_routings();
+        let required = target.list_routings_after(self.get_schema().unwrap_or(target.get_schema()));
         let schema = self.plan_schema(target, &required);
         let Some(current) = self.node.replica.get_application().cloned() else {
             return Some(add_routings(target, schema));
@@ -65,7 +65,7 @@ impl<Caller> Primary<Caller> {
             schema.partition_count == current.get_schema().partition_count
                 && route.list_tables().all(|table| current.get_schema().get_table(table).is_some())
         };
-        let mut combined = current.list_required_routings();
+        let mut combined = current.list_routings_after(current.get_schema());
         for (route, columns) in required.into_iter().filter(|(route, _)| can_build(route)) {
             combined.entry(route).or_default().extend(columns);
         }
@@ -115,7 +115,7 @@ impl<Caller> Primary<Caller> {
             self.queue.requests.push_front(request);
             self.start_control_request(environment);
         } else if let Some(current) = self.node.replica.get_application().cloned() {
-            self.deploy_routings(environment, &current, &current.list_required_routings());
+            self.deploy_routings(environment, &current, &current.list_routings_after(current.get_schema()));
         }
     }
 

@@ -130,7 +130,6 @@ fn count_stale_reports(condition: &str) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "TIME4: a join waits for a whole table, since an added query retires its routing")]
 fn deliver_to_a_routed_join_while_a_query_is_added() {
     assert_eq!(count_stale_reports("id = :id"), 0);
     let stale_count = count_stale_reports("id = ANY(:ids)");

@@ -3,13 +3,17 @@
 //! A routing is deployed twice. The first deploy reserves its id, and makes every writer maintain it. The second, after
 //! its backfill, lets queries read it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{Route, Routing, Schema, TableId};
+use livejoin_progress::ProtocolVersion;
 use livejoin_sql::RequiredRoutings;
 
 use super::Router;
 use crate::RowStore;
+
+/// The first cluster version with `Routing::earlier_positions`.
+const COLUMN_POSITIONS_VERSION: ProtocolVersion = 13;
 
 /// The state from which a deploy starts.
 pub struct RoutingDeploy<'a> {
@@ -51,6 +55,7 @@ impl RoutingDeploy<'_> {
                 columns: columns.clone(),
                 complete_columns: if is_empty { columns.clone() } else { BTreeSet::new() },
                 complete_position: if is_empty && !is_new_table { self.position } else { 0 },
+                earlier_positions: BTreeMap::new(),
             });
             schema.next_table_id = TableId(schema.next_table_id.0 + 1);
         }
@@ -69,11 +74,18 @@ impl RoutingDeploy<'_> {
         if is_finished && old.is_retired() && columns.is_empty() {
             return None;
         }
+        let complete_position = if is_finished { self.position } else { old.complete_position };
+        let column_positions =
+            (&old.complete_columns & &columns).into_iter().map(|it| (it, old.get_column_position(it)));
+        let has_column_positions = self.previous.cluster_version >= COLUMN_POSITIONS_VERSION;
         Some(Routing {
             id: old.id,
             route: old.route.clone(),
             complete_columns: if is_finished { &old.columns } else { &old.complete_columns } & &columns,
-            complete_position: if is_finished { self.position } else { old.complete_position },
+            complete_position,
+            earlier_positions: column_positions
+                .filter(|(_, it)| has_column_positions && *it < complete_position)
+                .collect(),
             columns,
         })
     }

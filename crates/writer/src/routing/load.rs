@@ -75,6 +75,7 @@ impl Router {
                 columns: columns.clone(),
                 complete_columns: columns.clone(),
                 complete_position: 0,
+                earlier_positions: Default::default(),
             });
             schema.next_table_id = TableId(schema.next_table_id.0 + 1);
         }

@@ -1,8 +1,9 @@
 //! Chooses between routings and replication for each table with fan-out routes, from row counts and budgets.
 //!
 //! A table starts replicated. It gets its routings once it is large and has few referrers, and keeps them until one
-//! exceeds its budget. The next attempt waits until the table has doubled, which bounds the wasted work. The routes of a
-//! table share one choice, since one replicated reference makes every engine hold all its rows.
+//! exceeds its budget. The next attempt waits until the table has doubled, which bounds the wasted work. The new routes of a
+//! table share one choice, since one replicated reference makes every engine hold all its rows. A routing that queries read
+//! stays, since they would wait for the load of the table.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -99,6 +100,9 @@ impl FanOutSelection {
         let candidates: Vec<_> = required.keys().filter(|route| route.has_fan_out()).map(describe_route).collect();
         let tables = candidates.chunk_by(|left, right| left.route.table == right.route.table);
         let mut routes: Vec<_> = tables.filter(|routes| !routes.iter().all(is_routed)).flatten().cloned().collect();
+        routes.retain(|it| {
+            !previous.find_routing(&it.route).is_some_and(|it| it.is_readable() && !self.is_routing_rejected(it))
+        });
         let is_suspended = |route: &&Route| !route.has_fan_out() && self.suspension.has_route(route);
         routes.extend(required.keys().filter(is_suspended).map(describe_route));
         routes.sort_by(|left, right| left.route.cmp(&right.route));

@@ -124,7 +124,14 @@ impl Log {
         let mut schema = Schema::clone(application.get_schema());
         for (route, columns) in application.list_required_routings() {
             let (id, complete_columns) = (schema.next_table_id, columns.clone());
-            schema.routings.push(Routing { id, route, columns, complete_columns, complete_position: 0 });
+            schema.routings.push(Routing {
+                id,
+                route,
+                columns,
+                complete_columns,
+                complete_position: 0,
+                earlier_positions: Default::default(),
+            });
             schema.next_table_id.0 += 1;
         }
         assert!(!schema.routings.is_empty());
