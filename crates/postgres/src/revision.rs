@@ -87,9 +87,12 @@ pub(crate) struct ColumnRevision {
     collation: Option<String>,
     /// Stays true, since the stream may still have NULLs from before a `SET NOT NULL`.
     pub is_nullable: bool,
-    /// Whether an unreadable value was stored since the table was copied. A later query may be unable to look rows up by the column.
+    /// Whether an unreadable value was stored since the table was copied. A query may be unable to look rows up by the column.
     #[serde(default)]
     has_unreadable_value: bool,
+    /// A row that still has such a value, while a query cannot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    witness: Option<Witness>,
     /// Whether such a value was omitted from a large row, and so may equal a readable one whatever its type.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_omitted_value: bool,
@@ -103,6 +106,12 @@ pub(crate) struct ColumnRevision {
     /// Of a generated column. PostgreSQL does not print it while the table is locked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expression: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Witness {
+    key: Vec<u8>,
+    cause: String,
 }
 
 /// The identity of a primary key.
@@ -145,6 +154,7 @@ impl TableRevision {
                 collation: column.collation.clone(),
                 is_nullable: column.is_nullable,
                 has_unreadable_value: false,
+                witness: None,
                 has_omitted_value: false,
                 is_private: mapping.private_columns.contains(&index),
                 revision: column.revision.clone(),
@@ -228,8 +238,9 @@ impl TableRevision {
             }
             new.is_nullable |= old.is_nullable;
             new.has_unreadable_value = old.has_unreadable_value;
+            new.witness.clone_from(&old.witness);
             new.has_omitted_value = old.has_omitted_value;
-            new.check_readable(*index, mapping)?;
+            new.check_omitted_values(*index, mapping)?;
         }
         // A query such as `SELECT *` compiles with and without a column that is gone, which may also have been added since.
         let has_column = |(index, old): (&usize, &ColumnRevision)| {
@@ -285,7 +296,35 @@ impl TableRevision {
         self.columns.iter().filter(|(_, column)| column.has_unreadable_value).map(|(&index, _)| index).collect()
     }
 
-    /// Records the unreadable values of `row`, which is about to be stored. Fails if `mapping` looks rows up by one,
+    /// Lists those of `list_unreadable_columns` by which a query of `mapping` could miss a row.
+    pub fn list_unreadable_key_columns(&self, mapping: &TableMapping) -> Vec<usize> {
+        let mut indexes = self.list_unreadable_columns();
+        indexes.retain(|&index| mapping.requires_readable_values(index));
+        indexes
+    }
+
+    /// Returns why a copy might end the waits of `list_unreadable_key_columns`.
+    pub fn find_missing_witness(&self, mapping: &TableMapping) -> Option<String> {
+        let mut columns = self.list_unreadable_key_columns(mapping).into_iter().map(|index| &self.columns[&index]);
+        columns.find(|column| column.witness.is_none()).map(ColumnRevision::describe_unreadable_lookup)
+    }
+
+    pub fn describe_witness(&self, index: usize, mapping: &TableMapping) -> Option<String> {
+        Some(mapping.create_error(index, &self.columns.get(&index)?.witness.as_ref()?.cause).message)
+    }
+
+    /// Keeps the witnesses for whose key and column index `is_unreadable` holds.
+    pub fn retain_witnesses(self: &mut Arc<Self>, is_unreadable: impl Fn(&[u8], usize) -> bool) {
+        let is_outdated = |index, column: &ColumnRevision| {
+            column.witness.as_ref().is_some_and(|witness| !is_unreadable(&witness.key, index))
+        };
+        if self.columns.iter().any(|(&index, column)| is_outdated(index, column)) {
+            let columns = Arc::make_mut(self).columns.iter_mut().filter(|(index, it)| is_outdated(**index, it));
+            columns.for_each(|(_, column)| column.witness = None);
+        }
+    }
+
+    /// Records the unreadable values of `row`, which is about to be stored. Fails if `mapping` looks rows up by an omitted one,
     /// which can happen if `row` was encoded under an earlier mapping. Returns whether `row` has a column's first.
     pub fn record_unreadable_values(self: &mut Arc<Self>, mapping: &TableMapping, row: &[u8]) -> Result<bool, String> {
         let mut is_first = false;
@@ -293,7 +332,13 @@ impl TableRevision {
             if let Some(column) = Arc::make_mut(self).columns.get_mut(&index) {
                 is_first |= !std::mem::replace(&mut column.has_unreadable_value, true);
                 column.has_omitted_value |= get_omitted_size(value).is_some();
-                column.check_readable(index, mapping)?;
+                column.check_omitted_values(index, mapping)?;
+                if column.witness.is_none() && mapping.requires_readable_values(index) {
+                    let cause = value.get_unreadable_cause().unwrap_or_default().to_owned();
+                    let message = mapping.create_error(index, &cause).message;
+                    tracing::warn!("the queries that look rows up by a column wait: {message}");
+                    column.witness = Some(Witness { key: mapping.extract_key(row), cause });
+                }
             }
         }
         Ok(is_first)
@@ -301,16 +346,16 @@ impl TableRevision {
 }
 
 impl ColumnRevision {
-    fn check_readable(&self, index: usize, mapping: &TableMapping) -> Result<(), String> {
-        if self.has_unreadable_value && mapping.requires_readable_values(index)
-            || self.has_omitted_value && mapping.key_columns.contains(&index)
-        {
-            return Err(format!(
-                "column \"{}\" has had an unreadable value, and a query looks rows up by it",
-                self.name
-            ));
+    /// A copy under `mapping` omits no value of a key column.
+    fn check_omitted_values(&self, index: usize, mapping: &TableMapping) -> Result<(), String> {
+        match self.has_omitted_value && mapping.key_columns.contains(&index) {
+            true => Err(self.describe_unreadable_lookup()),
+            false => Ok(()),
         }
-        Ok(())
+    }
+
+    fn describe_unreadable_lookup(&self) -> String {
+        format!("column \"{}\" has had an unreadable value, and a query looks rows up by it", self.name)
     }
 
     fn find_change(&self, old: &Self, is_table_rewritten: bool, column: &CatalogColumn) -> Option<&'static str> {

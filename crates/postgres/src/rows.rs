@@ -154,7 +154,7 @@ impl TableMapping {
             }
         });
         if large_inputs.values().any(Option::is_none) {
-            return self.mark_unreadable(index, b"", "it is generated from an unreadable value", arena);
+            return Ok(mark_unreadable(b"", "it is generated from an unreadable value", arena));
         }
         let get_input =
             |input: &usize| large_inputs.get(input).copied().flatten().unwrap_or(values[*input].get_datum());
@@ -162,7 +162,7 @@ impl TableMapping {
         match (expression.evaluate(&get_input, arena), self.interval_modifiers.get(&index)) {
             (Ok(Datum::Interval(interval)), Some(modifier)) => match modifier.adjust_interval(interval) {
                 Some(interval) => Ok(StoredValue::Readable(Datum::Interval(interval))),
-                None => self.mark_unreadable(index, b"", "interval out of range", arena),
+                None => Ok(mark_unreadable(b"", "interval out of range", arena)),
             },
             (Ok(datum), _) if may_exceed_limit && !datum.is_null() => {
                 let mut text = Vec::new();
@@ -173,11 +173,11 @@ impl TableMapping {
                     arena,
                 ) {
                     Ok(datum) => Ok(StoredValue::Readable(datum)),
-                    Err(error) => self.mark_unreadable(index, &text, &error.to_string(), arena),
+                    Err(error) => Ok(mark_unreadable(&text, &error.to_string(), arena)),
                 }
             }
             (Ok(datum), _) => Ok(StoredValue::Readable(datum)),
-            (Err(error), _) => self.mark_unreadable(index, b"", &error.to_string(), arena),
+            (Err(error), _) => Ok(mark_unreadable(b"", &error.to_string(), arena)),
         }
     }
 
@@ -278,7 +278,7 @@ impl TableMapping {
             Cell::Null => Ok(StoredValue::Readable(Datum::Null)),
             Cell::Text(bytes) => {
                 let Ok(text) = str::from_utf8(bytes) else {
-                    return self.mark_unreadable(index, bytes, "it does not convert to UTF-8", arena);
+                    return Ok(mark_unreadable(bytes, "it does not convert to UTF-8", arena));
                 };
                 let data_type = &self.table.columns[index].data_type;
                 // The value may be from a transaction that has widened the type, which the mapping does not have yet.
@@ -287,7 +287,7 @@ impl TableMapping {
                     Err(_) if is_list_of_labels(text, data_type, arena) => {
                         Err(self.create_error(index, "it has an enum label that is newer than the compiled queries"))
                     }
-                    Err(error) => self.mark_unreadable(index, bytes, &error.to_string(), arena),
+                    Err(error) => Ok(mark_unreadable(bytes, &error.to_string(), arena)),
                 }
             }
             Cell::Unchanged => match old_row.map(|row| row.get_encoded(index)) {
@@ -296,22 +296,6 @@ impl TableMapping {
                 None => Err(self.create_error(index, "it is marked as unchanged, and the previous row is unknown")),
             },
         }
-    }
-
-    /// Fails for a value that a lookup would have to find, since an index holds an unreadable value where it holds NULL.
-    fn mark_unreadable<'a>(
-        &self,
-        index: usize,
-        text: &[u8],
-        cause: &str,
-        arena: &'a Bump,
-    ) -> Result<StoredValue<'a>, Reload> {
-        // Tabs see the cause, so it must not quote the value.
-        let cause = cause.split(": \"").next().unwrap_or(cause);
-        if self.requires_readable_values(index) {
-            return Err(self.create_error(index, cause));
-        }
-        Ok(StoredValue::Unreadable(build_unreadable(cause, xxh3_128(text), arena)))
     }
 
     /// Returns whether a query could miss a row that has an unreadable value in the column at `index`.
@@ -327,8 +311,14 @@ impl TableMapping {
             || self.generated_columns.iter().any(|(generated_index, _)| *generated_index == index)
     }
 
-    fn create_error(&self, index: usize, cause: &str) -> Reload {
+    pub fn create_error(&self, index: usize, cause: &str) -> Reload {
         let (column_name, table_name) = (&self.table.columns[index].name, &self.table.name);
         Reload::new(format!("cannot read a value of column \"{column_name}\" of \"{table_name}\": {cause}"))
     }
+}
+
+fn mark_unreadable<'a>(text: &[u8], cause: &str, arena: &'a Bump) -> StoredValue<'a> {
+    // Tabs see the cause, so it must not quote the value.
+    let cause = cause.split(": \"").next().unwrap_or(cause);
+    StoredValue::Unreadable(build_unreadable(cause, xxh3_128(text), arena))
 }

@@ -11,6 +11,10 @@ use crate::recorder::{Rows, convert_rows};
 
 const SETTINGS: [(&str, &str); 3] = [("wal_level", "logical"), ("wal_keep_size", "1GB"), ("shared_buffers", "32MB")];
 
+/// Forces a reload that creates a slot. The source must be paused.
+pub const DROP_SLOT_SQL: &str = "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots;
+    SELECT pg_drop_replication_slot('livejoin')";
+
 pub struct Database {
     pub server: TestPostgres,
     /// Stays the same when another server takes over.

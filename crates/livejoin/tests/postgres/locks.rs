@@ -1,7 +1,7 @@
 //! The source must neither wait for the application's locks, nor make the application wait for its own.
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, write_query};
-use crate::database::{Database, query_integer, query_rows};
+use crate::database::{DROP_SLOT_SQL, Database, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
@@ -10,7 +10,7 @@ const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)
     CREATE TABLE prices (id bigint PRIMARY KEY, net bigint, other bigint,
         gross bigint GENERATED ALWAYS AS (net + 1) STORED, doubled bigint GENERATED ALWAYS AS (net * 2) STORED);";
 const QUERY: &str = "SELECT id FROM items ORDER BY id";
-const GROSS_QUERY: &str = "SELECT gross FROM prices";
+const GROSS_QUERY: &str = "SELECT gross FROM prices ORDER BY id";
 
 fn build_queries(prices_sql: &str) -> String {
     format!("{QUERY};\n-- name: prices\n{prices_sql}")
@@ -158,9 +158,7 @@ fn check_reload_beside_later_lock(prices_sql: &str) {
     let prices = Recorder::start_for_query(&cluster, "prices");
     let mut script = Script::attach(database, cluster, QUERY);
     let mut transaction = OpenTransaction::start(&script.database, "SELECT txid_current()");
-    script.cluster.kill_source(|| {
-        script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items, prices");
-    });
+    script.cluster.kill_source(|| script.database.execute(DROP_SLOT_SQL));
     for sql in ["SELECT txid_current()", "LOCK prices; INSERT INTO prices VALUES (1, 10)"] {
         transaction.wait_for_blocked_source(&script.cluster);
         std::mem::replace(&mut transaction, OpenTransaction::start(&script.database, sql)).commit();
@@ -181,16 +179,16 @@ fn omit_a_locked_table_with_a_read_generated_column_from_a_reload() {
     check_reload_beside_later_lock(GROSS_QUERY);
 }
 
-#[test]
-#[should_panic(expected = "H24: a reload of all tables waits for the lock on one")]
-fn reload_the_other_tables_while_one_is_locked() {
+/// Runs `cause_sql` and starts `holder_sql` while the source is down. Returns once a commit beside the latter is delivered.
+fn start_reload_beside_lock(cause_sql: &str, holder_sql: &str) -> (Script, Recorder, OpenTransaction) {
     let database = Database::start(SCHEMA);
     let cluster = Cluster::start(&database.server.get_url(), &build_queries(GROSS_QUERY), SMALL_CLUSTER);
+    let prices = Recorder::start_for_query(&cluster, "prices");
     let mut script = Script::attach(database, cluster, QUERY);
     let mut holder = None;
     script.cluster.kill_source(|| {
-        script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items, prices");
-        holder = Some(OpenTransaction::start(&script.database, "LOCK prices"));
+        script.database.execute(cause_sql);
+        holder = Some(OpenTransaction::start(&script.database, holder_sql));
     });
     let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1)");
     let is_delivered = || script.recorder.get_rows() == script.expected_results[&lsn];
@@ -199,5 +197,43 @@ fn reload_the_other_tables_while_one_is_locked() {
         is_delivered() || query_integer(&mut script.client, waiter_count_sql) > 0
     });
     assert!(is_delivered(), "H24: a reload of all tables waits for the lock on one");
-    holder.unwrap().commit();
+    (script, prices, holder.unwrap())
+}
+
+fn check_reload_beside_lock(cause_sql: &str) {
+    let (mut script, prices, holder) =
+        start_reload_beside_lock(cause_sql, "LOCK prices; INSERT INTO prices VALUES (1, 10)");
+    holder.commit();
+    script.commit_transaction("INSERT INTO prices VALUES (2, 20)");
+    prices.wait_for_rows(&script.cluster, &query_rows(&mut script.client, GROSS_QUERY));
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+    script.wait_until_settled(lsn);
+    script.check_results();
+}
+
+#[test]
+fn reload_the_other_tables_while_one_is_locked() {
+    check_reload_beside_lock("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items, prices");
+}
+
+/// The lock's transaction writes while the publication is missing, so PostgreSQL before 18 cannot decode it.
+#[test]
+fn publish_and_reload_the_other_tables_while_one_is_locked() {
+    check_reload_beside_lock("DROP PUBLICATION livejoin");
+}
+
+#[test]
+fn reload_the_other_tables_after_the_slot_was_advanced_while_one_is_locked() {
+    check_reload_beside_lock(
+        "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots;
+        INSERT INTO items VALUES (9, 1); DELETE FROM items; COMMIT;
+        SELECT pg_replication_slot_advance('livejoin', pg_current_wal_flush_lsn())",
+    );
+}
+
+/// PostgreSQL creates no slot beside an open write transaction, and a lock for DDL has a transaction id.
+#[test]
+#[should_panic(expected = "H24: a reload of all tables waits for the lock on one")]
+fn reload_the_other_tables_without_a_slot_while_one_is_locked() {
+    start_reload_beside_lock(DROP_SLOT_SQL, "LOCK prices");
 }

@@ -372,7 +372,6 @@ fn fail_a_view_of_a_row_above_the_frame_limit_until_the_row_shrinks() {
 }
 
 #[test]
-#[should_panic(expected = "H23: an unreadable value in a lookup column delays every query of its table")]
 fn deliver_a_query_that_reads_no_lookup_column_with_an_unreadable_value() {
     const QUERY: &str = "SELECT id FROM items ORDER BY id";
     let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, sizes numeric[])");
@@ -384,4 +383,46 @@ fn deliver_a_query_that_reads_no_lookup_column_with_an_unreadable_value() {
         script.is_delivered_without_waiting(lsn),
         "H23: an unreadable value in a lookup column delays every query of its table"
     );
+}
+
+#[test]
+fn delay_only_the_lookups_until_the_last_unreadable_value_has_changed() {
+    const QUERY: &str = "SELECT id FROM items ORDER BY id";
+    const LOOKUP_SQL: &str = "SELECT id FROM items WHERE sizes = '{1}' ORDER BY id";
+    const UNREADABLE: &str = "'[0:0]={1}'";
+    let database = Database::start(&format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, sizes numeric[], title text);
+        INSERT INTO items VALUES (1, 1, {UNREADABLE})"
+    ));
+    let queries_sql = format!("{QUERY};\n-- name: by_sizes\n{LOOKUP_SQL}");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, QUERY);
+    let commit_and_wait = |script: &mut Script, sql: &str| {
+        let lsn = script.commit_transaction(sql);
+        script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    };
+    let commit_and_wait_for_copy = |script: &mut Script, sql: &str| {
+        let count_switches = |cluster: &Cluster| cluster.read_file("up.log").matches("switching to the copy").count();
+        let switch_count = count_switches(&script.cluster);
+        commit_and_wait(script, sql);
+        script.cluster.wait_until("a copy is live", || count_switches(&script.cluster) > switch_count);
+    };
+    commit_and_wait_for_copy(&mut script, "UPDATE items SET sizes = '{1}'");
+    let lookup = Recorder::start_for_query(&script.cluster, "by_sizes");
+    let copy_count = script.cluster.count_copies();
+    commit_and_wait(&mut script, &format!("INSERT INTO items VALUES (2, 1, {UNREADABLE}), (3, 2, '{{1}}')"));
+    script.cluster.kill_source(|| {});
+    commit_and_wait(&mut script, &format!("INSERT INTO items VALUES (4, 3, {UNREADABLE})"));
+    assert_eq!(script.cluster.count_copies(), copy_count);
+
+    write_query(&script.cluster.get_path(""), &format!("{queries_sql};\n-- name: titles\nSELECT title FROM items"));
+    assert!(create_command(&script.cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+    commit_and_wait_for_copy(&mut script, "UPDATE items SET sizes = '{1}' WHERE id = 2");
+    assert_eq!(lookup.get_rows(), [["1"]]);
+
+    commit_and_wait_for_copy(&mut script, "DELETE FROM items WHERE id = 4");
+    lookup.wait_for_rows(&script.cluster, &query_rows(&mut script.client, LOOKUP_SQL));
+    lookup.check_rows(|rows| assert!([1, 3].contains(&rows.len()), "{rows:?}"));
+    assert_eq!((script.recorder.get_reset_count(), lookup.get_reset_count()), (0, 0));
+    script.check_results();
 }

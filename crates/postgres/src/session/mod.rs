@@ -15,6 +15,7 @@ mod refusal_timer;
 mod revert_guard;
 mod schema_guard;
 pub(crate) mod slot_lock;
+mod slot_start;
 mod snapshot;
 mod snapshot_copy;
 mod stream;
@@ -36,6 +37,7 @@ use self::catalog_watcher::{CatalogWatcher, compile_sources};
 use self::handle::SourceHandle;
 pub(crate) use self::revert_guard::TableStates;
 use self::slot_lock::{lock_slot_shared, terminate_predecessors};
+use self::slot_start::SlotReplacement;
 use self::stream::StreamStart;
 use self::target::{Target, run_probe, watch_isolation};
 use crate::connection::{Connection, PostgresUrl};
@@ -91,6 +93,8 @@ struct Retry {
     snapshot_started_at: Option<Instant>,
     /// Whether the last snapshot failed with an error that the same queries would cause again.
     is_snapshot_refused: bool,
+    /// See `SlotReplacement::passed_xids`.
+    passed_xids: BTreeSet<u32>,
 }
 
 async fn repeat_sessions(handle: &SourceHandle, config: &SessionConfig) -> Result<Infallible> {
@@ -226,11 +230,12 @@ async fn replicate_tables(
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let followed_server = handle.call(|ingest| ingest.get_followed_server()).await?;
     let switch_lsn = wal_proof.switch_lsn;
+    let is_slot_synchronized = slot.as_ref().is_some_and(|slot| slot.is_synchronized);
     let upstream = continuity::UpstreamObservation {
         server,
         flush_lsn: retry.initial_flush_lsn,
         slot_lsn,
-        is_slot_synchronized: slot.as_ref().is_some_and(|slot| slot.is_synchronized),
+        is_slot_synchronized,
         switch_lsn,
         mapping: Some(&compiled.current),
     };
@@ -259,10 +264,17 @@ async fn replicate_tables(
             }
             let unpublished_ids = unpublished_ids?;
             session.start_reload(reload, wal_proof).await?;
-            retry.reload = None;
+            // The file of a slot that was copied to a standby may have lost the catalog rows that decoding needs.
+            let is_same_server = followed_server.is_some_and(|followed| followed.identity == server);
+            let slot = SlotReplacement {
+                has_slot: slot.is_some(),
+                is_usable: slot_lsn.is_some() && (is_same_server || is_slot_synchronized),
+                undecodable_xids: retry.reload.take().map(|_| retry.passed_xids.clone()).unwrap_or_default(),
+                passed_xids: &mut retry.passed_xids,
+            };
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
-                session.load_snapshot(&sources, &mapping, unpublished_ids, server, slot.is_some(), started_at).await?;
+                session.load_snapshot(&sources, &mapping, unpublished_ids, server, slot, started_at).await?;
             let evidence =
                 CatalogEvidence { dependency_revisions: guard.list_dependency_revisions(), ..compiled.evidence };
             (CompiledSources { current, target: None, evidence, has_met_lock: compiled.has_met_lock }, guard, None)

@@ -13,29 +13,15 @@ use super::progress::Progress;
 use super::refusal_timer::RefusalTimer;
 use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
+use super::slot_start::SlotReplacement;
 use super::snapshot_copy::{CopyMonitor, SnapshotCopy};
-use super::stream::{read_xid_snapshot, wait_for_visibility};
-use crate::connection::get_lsn;
 use crate::error::{Reload, Result, SourceError};
 use crate::generated::KnownExpressions;
 use crate::mapping::Mapping;
-use crate::setup::publish_tables;
+use crate::setup::{LOCKED_TABLE_MESSAGE, publish_listed_tables, publish_tables};
 use crate::source::{ServerIdentity, Sources, WalProof};
 
-/// Each fetch is staged at a position of its own, below the snapshot's LSN. This much WAL before the snapshot
-/// provides the positions for about 20 billion rows, however soon after the fork it is taken.
-const PADDING_BYTES: usize = 1 << 20;
-
-/// The barrier of an earlier session may still wait for a synchronous standby, and a new slot would wait for it.
-const END_BARRIER_SQL: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE application_name = current_setting('application_name') || '-barrier' AND usename = session_user";
-
-const BEGIN_SQL: &str = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ";
-
 const UNIX_TIME_SQL: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint";
-
-/// "initial slot snapshot too large": the open transactions have more subtransactions than the server has connections.
-const SERIALIZATION_FAILURE: &str = "40001";
 
 const MIGRATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -53,7 +39,17 @@ impl Session<'_> {
         sources: &Sources,
         mapping: &Mapping,
     ) -> Result<BTreeSet<u32>> {
-        match publish_tables(&mut self.control, mapping, &self.config.slot_name).await {
+        let name = &self.config.slot_name;
+        match publish_tables(&mut self.control, mapping, name).await {
+            // The next session finds the publication, and omits its tables.
+            Err(SourceError::Setup(message))
+                if !sources.is_first_deploy
+                    && mapping.publication.is_none()
+                    && message.starts_with(LOCKED_TABLE_MESSAGE) =>
+            {
+                publish_listed_tables(&mut self.control, mapping, &[], name).await?;
+                Err(SourceError::CatalogChanged)
+            }
             Err(SourceError::Setup(message)) if !sources.is_first_deploy && mapping.has_complete_publication() => {
                 tracing::warn!("reloading without the unpublished tables: {message}");
                 Ok(mapping.list_unpublished_ids().collect())
@@ -79,13 +75,13 @@ impl Session<'_> {
         mapping: &Mapping,
         mut unpublished_ids: BTreeSet<u32>,
         server: ServerIdentity,
-        has_slot: bool,
+        slot: SlotReplacement<'_>,
         started_at: &mut Option<Instant>,
     ) -> Result<(Arc<Mapping>, SchemaGuard)> {
         let publication = &self.config.slot_name;
         let table_states = RevertGuard::read_initial_states(&mut self.control, &mapping.tables, publication).await?;
         let is_strict = sources.is_first_deploy;
-        let Snapshot { lsn, name: snapshot_name, mapping } = self.open_snapshot(sources, mapping, has_slot).await?;
+        let Snapshot { lsn, name: snapshot_name, mapping } = self.open_snapshot(sources, mapping, slot).await?;
         let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.has_complete_publication() || is_strict && !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
@@ -139,9 +135,14 @@ impl Session<'_> {
         Ok((mapping, guard))
     }
 
-    /// As `create_slot`, and also compiles `sources` in the snapshot. Takes another one while a deployed query waits for the
+    /// As `prepare_slot`, and also compiles `sources` in the snapshot. Takes another one while a deployed query waits for the
     /// next transaction of a migration.
-    async fn open_snapshot(&mut self, sources: &Sources, previous: &Mapping, mut has_slot: bool) -> Result<Snapshot> {
+    async fn open_snapshot(
+        &mut self,
+        sources: &Sources,
+        previous: &Mapping,
+        mut slot: SlotReplacement<'_>,
+    ) -> Result<Snapshot> {
         let (successor, deployed_names) = (self.handle)
             .call(|ingest| (ingest.get_deployed_schema().create_empty_successor(), ingest.list_deployed_query_names()))
             .await?;
@@ -153,7 +154,7 @@ impl Session<'_> {
         let no_expressions = (!is_strict).then(KnownExpressions::new);
         let mut refusal_timer = RefusalTimer::default();
         loop {
-            let (lsn, is_at_lsn) = self.create_slot(std::mem::replace(&mut has_slot, true)).await?;
+            let (lsn, is_at_lsn) = self.prepare_slot(&mut slot).await?;
             let name = Some(self.replication.query_text("SELECT pg_export_snapshot()").await?).filter(|_| is_at_lsn);
             // Reading a policy or a view locks the tables that it names, which `check_copied_tables` would count as copied.
             self.replication.execute("SAVEPOINT catalog").await?;
@@ -176,36 +177,5 @@ impl Session<'_> {
             self.replication.execute("ROLLBACK").await?;
             tokio::time::sleep(MIGRATION_RETRY_INTERVAL).await;
         }
-    }
-
-    /// Leaves the replication connection in a transaction that sees the database at the returned LSN, or, if the
-    /// second value is false, later.
-    async fn create_slot(&mut self, has_slot: bool) -> Result<(u64, bool)> {
-        let name = self.config.slot_name.as_str();
-        if has_slot {
-            self.control.execute(&format!("SELECT pg_drop_replication_slot('{name}')")).await?;
-        }
-        self.control.execute(END_BARRIER_SQL).await?;
-        let padding_sql = format!("SELECT pg_logical_emit_message(true, 'livejoin', repeat(' ', {PADDING_BYTES}))");
-        self.control.execute(&padding_sql).await?;
-        tracing::info!(slot = name, "creating the replication slot, which waits for open write transactions");
-        self.replication.execute(BEGIN_SQL).await?;
-        let build_command = |mode| format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput (SNAPSHOT '{mode}')");
-        let lsn = match self.replication.execute(&build_command("use")).await {
-            Err(error) if error.get_sql_state() == Some(SERIALIZATION_FAILURE) => {
-                tracing::warn!("the slot gets no snapshot, so the tables are copied beside the stream: {error}");
-                self.replication.execute("ROLLBACK").await?;
-                let lsn = get_lsn(&self.replication.execute(&build_command("nothing")).await?, 1)?;
-                self.replication.execute(BEGIN_SQL).await?;
-                return Ok((lsn, false));
-            }
-            result => get_lsn(&result?, 1)?,
-        };
-        // The slot's snapshot has every flushed commit, also one that `pg_xact` lacks or that waits for a synchronous
-        // standby. A scan of a table or a catalog would set the hint bits of an abort on the rows of the former.
-        let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
-        let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
-        self.replication.renew_lease_during(wait_for_visibility(&mut self.control, hidden_xids)).await??;
-        Ok((lsn, true))
     }
 }

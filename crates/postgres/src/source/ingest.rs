@@ -715,6 +715,10 @@ impl Ingest<'_> {
     /// The checkpoint before the deploy is valid with and without it: it describes the old and the new tables alike.
     fn deploy_tables(&mut self, clock_unix_time_us: i64) {
         self.active.update_revisions();
+        if let Some(error) = self.active.get_stream_mut().tables.find_unreadable_target_value() {
+            self.active.deployment.fail_deploy(error);
+            self.clear_target();
+        }
         self.active.get_stream_mut().tables.switch_awaited_copies(self.replica);
         let is_postponed = self.is_target_awaiting_routings();
         let Active { stream, origin, deployment, .. } = &mut *self.active;

@@ -134,7 +134,7 @@ impl Ingest<'_> {
         self.active.deployment.take_outcome(id, self.writer.get_committed_state().head.version)
     }
 
-    fn clear_target(&mut self) {
+    pub(super) fn clear_target(&mut self) {
         if let Some(stream) = &mut self.active.stream {
             stream.tables.clear_target(self.replica);
         }

@@ -26,7 +26,7 @@ use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
-use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits};
+use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits, list_lookup_waits};
 
 impl Ingest<'_> {
     /// Forks the log. The caller waits for `is_flushed` before and after.
@@ -243,7 +243,8 @@ impl Ingest<'_> {
         }
         // The stream's first observation has no predecessor.
         let queries = mapping.application.list_queries().iter().filter(|it| it.list_dependencies().next().is_some());
-        let reasons = queries.map(|query| (query.name.clone(), UNPROVEN_REASON)).collect();
+        let mut reasons = list_lookup_waits(mapping, |it| Some(&**self.active.origin.revisions.get(&it.table.id)?));
+        reasons.extend(queries.map(|query| (query.name.clone(), UNPROVEN_REASON)));
         add_query_waits(&mut schema, &mapping.application, reasons);
         self.deploy_application(mapping.compile_application(schema), position);
         let origin = &mut self.active.origin;

@@ -350,6 +350,18 @@ impl TableCopy {
         }
     }
 
+    /// Forgets each witness whose value neither the committed rows nor an open transaction has any more.
+    pub fn check_witnesses(&mut self, store: &RowStore) {
+        let mut revision = self.revision.clone();
+        revision.retain_witnesses(|key, index| {
+            let open_rows =
+                self.buffers.keys().chain(self.large_writes.keys()).map(|&xid| self.get_row(store, xid, key));
+            let mut rows = open_rows.chain([self.get_committed_rows(store).get_row(key)]).flatten();
+            rows.any(|row| Row::new(&row).get_encoded(index).is_unreadable())
+        });
+        self.revision = revision;
+    }
+
     /// Lists the writes of the large transactions, open or not.
     pub fn list_spilled_writes(&self) -> impl Iterator<Item = &SpilledWrites> {
         self.large_writes.values().chain(&self.unapplied).map(|large| &large.writes)

@@ -17,6 +17,7 @@ mod layout;
 mod membership;
 mod query_waits;
 mod switch;
+mod unreadable_lookups;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use self::copy::{TableCopy, prefetch_changes};
 use self::query_waits::QueryWaits;
 pub(crate) use self::query_waits::{CatalogEvidence, DefinitionHistory, UNPROVEN_REASON, WaitReasons, add_query_waits};
 pub(crate) use self::switch::TableIds;
+pub(crate) use self::unreadable_lookups::list_lookup_waits;
 use crate::decoder::{Change, Commit, TransactionId};
 use crate::dependencies::{DependencyId, DependencyStates};
 use crate::event_trigger::parse_reports;
@@ -301,6 +303,7 @@ impl Tables {
             self.abort_transaction(replica, TransactionId { xid, subtransaction_xid: xid });
         }
         self.check = check;
+        self.copies.iter_mut().filter(|copy| copy.is_live).for_each(|copy| copy.check_witnesses(replica.get_store()));
         self.confirm_partitions(replica);
     }
 

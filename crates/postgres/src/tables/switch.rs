@@ -10,7 +10,7 @@ use livejoin_writer::WriterReplica;
 use super::copy::TableCopy;
 use super::equal_copies::list_equal_copies;
 use super::query_waits::has_query_waits;
-use super::{CopiedRow, CopySnapshot, Mappings, Tables, WaitReasons, add_query_waits};
+use super::{CopiedRow, CopySnapshot, Mappings, Tables, WaitReasons, add_query_waits, list_lookup_waits};
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
 
@@ -34,8 +34,8 @@ impl Tables {
     pub(super) fn find_copy_cause(&self, mapping: &TableMapping) -> Option<String> {
         let name = &mapping.table.name;
         match self.find_copy(name, true) {
-            Some(copy) if std::ptr::eq(&*copy.mapping, mapping) => None,
-            Some(copy) => copy.revision.advance_to(mapping).err(),
+            Some(copy) if std::ptr::eq(&*copy.mapping, mapping) => copy.revision.find_missing_witness(mapping),
+            Some(copy) => copy.revision.advance_to(mapping).map_or_else(Some, |it| it.find_missing_witness(mapping)),
             None => Some(self.discard_causes.get(name).map_or("it is not stored", String::as_str).to_owned()),
         }
     }
@@ -376,7 +376,10 @@ impl Tables {
     }
 
     pub fn list_waiting_queries(&self) -> WaitReasons {
-        self.query_waits.list_wait_reasons(&self.mappings.current.application, &self.check)
+        let current = &self.mappings.current;
+        let mut reasons = self.query_waits.list_wait_reasons(&current.application, &self.check);
+        reasons.extend(list_lookup_waits(current, |it| Some(&*self.find_copy(&it.table.name, true)?.revision)));
+        reasons
     }
 
     /// Returns why queries wait, by the name of the table.
