@@ -3,8 +3,8 @@
 **D2. `pg_restore --clean` failed,** because the source created the dropped publication again before the restore did. A source whose publication is missing or replaced now
 waits while `pg_restore` is connected to the database, and for `--migration-timeout` while the publication is missing. A timeout alone would fail every restore that takes
 longer. Waiting for any session with a DDL lock or a `COPY` would never end beside an application that always has one.
-A restore through `psql` has no such name, so after 5 s its `CREATE PUBLICATION` can still fail, which is open. Tests: `leave_a_dropped_publication_to_pg_restore`,
-and the expected failure `leave_a_dropped_publication_to_a_slow_restore_through_psql`.
+A restore through `psql` has no such name. So the source also waits for each `psql` that was connected when it noticed the drop, until that has held no write lock for 3 s.
+An interactive session thus delays a reload by 3 s, and scripts that start later not at all. Tests: `leave_a_dropped_publication_to_pg_restore` and `psql_restores.rs`.
 
 **D3. A table that was absent in a reload's snapshot failed its queries at once.** The reload now uses the stream's `RefusalTimer`, and takes another snapshot every 0.5 s
 while that runs. Test: `keep_the_subscriptions_of_a_table_that_is_briefly_absent_during_a_reload`.

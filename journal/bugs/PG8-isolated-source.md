@@ -9,7 +9,8 @@
 **Fix.** `watch_isolation` ends the session once the control connection has been silent for 2 s, a new connection for 2 s more, and a standby reports that it is ready.
 Shorter socket timeouts were rejected: without a standby, they would only discard running copies.
 
-**Tests.** `hand_over_when_the_active_source_is_cut_off_from_postgres`.
+At first it ran only beside the stream, so a source that was cut off during a snapshot kept its role for 17 s. It now covers the whole session.
 
-**Cost.** A partition of about 5 s now causes a handover. During a snapshot, the timeouts of the sockets still decide.
-The expected failure is `hand_over_when_the_active_source_is_cut_off_during_a_snapshot`.
+**Tests.** `hand_over_when_the_active_source_is_cut_off_from_postgres` and `hand_over_when_the_active_source_is_cut_off_during_a_snapshot`.
+
+**Cost.** A partition of about 5 s now causes a handover, which starts a running snapshot again.

@@ -81,8 +81,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | H20 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
 | H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
 | H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
-| H23 | **partly fixed** | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
-| H24 | **open** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
+| H23 | fixed | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
+| H24 | **partly fixed** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
 | H25 | fixed | [a periodic `TRUNCATE` starves a reload](H25-truncation-starves-reload.md) |
 | H26 | fixed | [a snapshot deadlocks with a migration](H26-snapshot-deadlock.md) |
 | H27 | fixed | [a source keeps a connection whose backend is gone](H27-lost-backend.md) |
@@ -546,8 +546,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TOOL16 | fixed | [two declared orders over a `FULL JOIN` are refused](TOOL16-declared-orders-over-full-join.md) |
 | TOOL17 | fixed | [two refusals named the wrong cause](TOOL17-refusals-name-the-wrong-cause.md) |
 | TOOL18 | fixed | [the generated type of a large float in built `jsonb` was wrong](TOOL18-large-float-in-jsonb.md) |
-| TOOL19 | **open** | [`livejoin status` has no notice of a deploy that waits for a transaction](TOOL19-no-notice-of-a-waiting-deploy.md) |
-| TOOL20 | **open** | [misleading reports and failing commands with the role of the README](TOOL20-unprivileged-role.md) |
+| TOOL19 | fixed | [`livejoin status` has no notice of a deploy that waits for a transaction](TOOL19-no-notice-of-a-waiting-deploy.md) |
+| TOOL20 | fixed | [misleading reports and failing commands with the role of the README](TOOL20-unprivileged-role.md) |
 | TOOL21 | fixed | [a new filter set `isLoadingMore`](TOOL21-is-loading-more.md) |
 | TOOL22 | fixed | [the demo's failed title overwrites a newer one](TOOL22-failed-title-overwrites-a-newer-one.md) |
 | TOOL23 | fixed | [the demo repeats, loses and reorders writes](TOOL23-demo-repeats-and-reorders-writes.md) |
@@ -582,7 +582,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U20 | fixed | [a change of claims was reported as `expired`](U20-expired-after-claim-change.md) |
 | U22 | fixed, with a limit | [an accepted deploy ended subscriptions](U22-accepted-deploy-ends-subscriptions.md) |
 | U27 | fixed | [a revoked user passed an outdated policy](U27-outdated-policy.md) |
-| U43 | **open** | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
+| U43 | fixed | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
 | U44 | fixed | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md), and [resumed tabs never returned to their gateway](U44-tabs-stay-away-from-home.md) |
 | U50, U56 | fixed | [a tab tried gateways one at a time](U50-serial-handshakes.md) |
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
@@ -593,7 +593,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | PG1 | **partly fixed** | [a paused or lost source kept its locks](PG1-locks-of-a-paused-source.md) |
 | PG2 | fixed | [a full log blocked PostgreSQL's shutdown and DDL](PG2-full-log-blocks-postgres.md) |
 | PG5 | fixed | [a refused connection closed the working stream](PG5-refused-connection-stops-stream.md) |
-| PG8 | **partly fixed** | [a source that was cut off from PostgreSQL kept its role](PG8-isolated-source.md) |
+| PG8 | fixed | [a source that was cut off from PostgreSQL kept its role](PG8-isolated-source.md) |
 | PG9 | fixed | [overlapping savepoints kept a slot from being created](PG9-savepoints-starve-slot.md) |
 | PG10 | fixed | [an open load delayed the truncation before it](PG10-load-after-truncation.md) |
 | PG11 | **partly fixed** | [the checks of a large catalog exceeded their budget](PG11-catalog-check-budget.md) |

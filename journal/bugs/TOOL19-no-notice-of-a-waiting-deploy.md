@@ -6,6 +6,7 @@
 
 **Cause.** A source reports the waits of its deployed tables and its routings, and not the copies of a pending deploy.
 
-**State.** Open. No fix has been attempted.
+**Fix.** The source's status has `pending_deploy`, with each table that the deploy waits for and why. `livejoin status` and the dashboard show it as a notice.
+A deployed table whose copy waits for a transaction now says so too.
 
-**Test.** The expected failure `report_a_deploy_that_waits_for_an_open_transaction` among the PostgreSQL tests.
+**Test.** `report_a_deploy_that_waits_for_an_open_transaction` among the PostgreSQL tests.

@@ -9,7 +9,8 @@
 counts the kept publication as an error, and `dev` needs one of its own, `livejoin_dev`. All three print the statement for the owner. The last report followed from [PG5](PG5-refused-connection-stops-stream.md), now fixed,
 in which the source closed its stream.
 
-**State.** Open. No fix has been attempted.
+**Fix.** Such a table waits because "it is not in the publication". `remove-slot` succeeds once the slot is gone, since nothing else retains WAL, and still prints the owner's statement.
+A slot whose name starts with `livejoin_dev` reads the publication `livejoin`, if the role can neither create its own nor alter that one. Using the slot `livejoin` instead
+was rejected: a later `livejoin up` would refuse it as that of another log.
 
-**Test.** The expected failures `report_no_copy_of_an_unpublished_table_that_a_policy_reads`, `remove_the_slot_with_the_role_of_the_readme` and
-`start_with_the_role_of_the_readme` among the PostgreSQL tests.
+**Tests.** `unprivileged_role.rs` and `start_with_the_role_of_the_readme` among the PostgreSQL tests.

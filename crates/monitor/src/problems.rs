@@ -120,6 +120,9 @@ impl Problems {
     /// Shows the work that remains after a deploy, in the order in which it is done.
     fn check_builds(&mut self, reports: &Reports<'_>) {
         let list_writers = || reports.list_samples("primary").map(|sample| &sample.report.status);
+        for cause in list_writers().flat_map(|status| &status.pending_deploy) {
+            self.add_problem(Severity::Notice, format!("A deploy waits for {cause}"));
+        }
         let tables = list_writers().flat_map(|status| &status.waiting_tables);
         let tables = tables.map(|(name, reason)| format!("{name} ({reason})"));
         self.add_list_with_severity(Severity::Notice, "Queries wait for tables", tables);

@@ -78,6 +78,8 @@ pub(crate) struct RoleStatus {
     pub incomplete_routings: Vec<String>,
     /// Why queries wait for a PostgreSQL source, by the name of the table.
     pub waiting_tables: BTreeMap<String, String>,
+    /// What a deploy to a PostgreSQL source waits for.
+    pub pending_deploy: Option<String>,
     /// The inputs that an engine has yet to reload with the columns of the newest deploy.
     pub stale_input_count: u64,
     /// Why a PostgreSQL source's latest session ended.

@@ -164,7 +164,7 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
         .replace(":generation", include_str!("generation.sql"))
         .replace(":event_trigger_revision", include_str!("event_trigger_revision.sql"))
         .replace(":event_trigger", &quote_literal(TRIGGER_NAME))
-        .replace(":publication", &quote_literal(publication.as_str()))
+        .replace(":publication", &quote_literal(publication.get_publication_name()))
 }
 
 /// Returns an SQL literal of a JSON object with the search path of `schema`, and the [schema, name] of its visible tables.

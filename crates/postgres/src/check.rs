@@ -39,6 +39,7 @@ pub async fn check_database(
 ) -> anyhow::Result<CheckReport> {
     let mut connection = Connection::open_for_queries(url, APPLICATION_NAME).await?;
     check_version(&mut connection).await?;
+    let slot_name = &slot_name.resolve_publication(&mut connection).await?;
     let mut problems = Problems::default();
     let slot = problems.take_value(check_server(&mut connection, slot_name).await).flatten();
     problems.take_value(Connection::open_for_replication(url, APPLICATION_NAME).await);

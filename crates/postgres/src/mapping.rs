@@ -331,7 +331,12 @@ impl TableMapping {
 
     /// Returns the wait reason of the table while none of its rows are stored.
     pub fn describe_missing_rows(&self) -> &'static str {
-        if self.problem.is_some() { "it cannot be replicated" } else { "it is being copied" }
+        match self.problem {
+            Some(_) => "it cannot be replicated",
+            None if !self.upstream.is_in_publication() => "it is not in the publication",
+            None if self.upstream.lacks_event_trigger => "it needs the event trigger",
+            None => "it is being copied",
+        }
     }
 
     pub fn get_partition(&self, row: &[u8]) -> PartitionId {

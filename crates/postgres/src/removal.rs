@@ -8,6 +8,8 @@ use crate::server::URL_VARIABLE;
 use crate::session::slot_lock::lock_slot_exclusively;
 use crate::setup::{SlotName, read_slot};
 
+const INSUFFICIENT_PRIVILEGE: &str = "42501";
+
 #[derive(Debug, clap::Args)]
 pub struct RemovalOptions {
     /// URL of the database; prefer the environment variable, since other users can read process arguments
@@ -20,6 +22,8 @@ pub struct RemovalOptions {
 }
 
 /// Drops the slot, the publication and the event trigger, and prints each. Objects that do not exist are skipped.
+///
+/// Only the slot retains WAL. For any other object that the role does not own, it prints the owner's statement.
 pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
     let mut connection = Connection::open_for_queries(&options.postgres, "livejoin-remove-slot").await?;
     let name = options.postgres_slot.as_str();
@@ -32,7 +36,10 @@ pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
     }
     match slot {
         Some(_) => {
-            drop_object(&mut connection, "slot", name, &format!("SELECT pg_drop_replication_slot('{name}')")).await?;
+            let sql = format!("SELECT pg_drop_replication_slot('{name}')");
+            let result = connection.execute(&sql).await;
+            result.with_context(|| format!("cannot drop slot \"{name}\"; as a role that may, run: {sql};"))?;
+            println!("dropped slot \"{name}\"");
         }
         None => println!("slot \"{name}\" does not exist"),
     }
@@ -46,12 +53,12 @@ pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
         connection.query_json(&sql).await?;
     if has_publication {
         let sql = format!("DROP PUBLICATION {}", quote_identifier(name));
-        drop_object(&mut connection, "publication", name, &sql).await?;
+        drop_owned_object(&mut connection, "publication", name, &sql).await?;
     }
     match (trigger_function, other_slot_name) {
         (Some(function), None) => {
             let sql = format!("DROP FUNCTION {function} CASCADE");
-            drop_object(&mut connection, "event trigger", TRIGGER_NAME, &sql).await?;
+            drop_owned_object(&mut connection, "event trigger", TRIGGER_NAME, &sql).await?;
         }
         (Some(_), Some(slot_name)) => {
             println!("kept event trigger \"{TRIGGER_NAME}\", since slot \"{slot_name}\" may belong to another cluster");
@@ -61,9 +68,13 @@ pub async fn remove_slot(options: RemovalOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn drop_object(connection: &mut Connection, kind: &str, name: &str, sql: &str) -> anyhow::Result<()> {
-    let result = connection.execute(sql).await;
-    result.with_context(|| format!("cannot drop {kind} \"{name}\"; as a role that may, run: {sql};"))?;
-    println!("dropped {kind} \"{name}\"");
+async fn drop_owned_object(connection: &mut Connection, kind: &str, name: &str, sql: &str) -> anyhow::Result<()> {
+    match connection.execute(sql).await {
+        Ok(_) => println!("dropped {kind} \"{name}\""),
+        Err(error) if error.get_sql_state() == Some(INSUFFICIENT_PRIVILEGE) => {
+            println!("kept {kind} \"{name}\", which another role owns; to drop it, run as that role: {sql};");
+        }
+        Err(error) => return Err(error).with_context(|| format!("cannot drop {kind} \"{name}\" with: {sql};")),
+    }
     Ok(())
 }

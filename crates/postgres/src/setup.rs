@@ -25,15 +25,42 @@ pub(crate) const LOCKED_TABLE_MESSAGE: &str = "another session has locked a tabl
 const DUPLICATE_OBJECT: &str = "42710";
 const NAME_BYTES_MAX: usize = 63;
 
-/// The name of the replication slot and of the publication. It needs no escaping in SQL.
+/// The name of the replication slot, and that of its publication. They need no escaping in SQL.
 #[derive(Clone, Debug)]
-pub struct SlotName(String);
+pub struct SlotName {
+    name: String,
+    has_default_publication: bool,
+}
 
 impl SlotName {
     pub const DEFAULT: &str = "livejoin";
+    /// A slot whose name starts with this belongs to a development cluster.
+    pub const DEVELOPMENT_PREFIX: &str = "livejoin_dev";
 
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.name
+    }
+
+    pub fn is_for_development(&self) -> bool {
+        self.name.starts_with(Self::DEVELOPMENT_PREFIX)
+    }
+
+    pub(crate) fn get_publication_name(&self) -> &str {
+        if self.has_default_publication { Self::DEFAULT } else { &self.name }
+    }
+
+    /// A development cluster whose role cannot create a publication reads the default one, if it cannot alter that either.
+    /// So it never removes a table that another cluster reads.
+    pub(crate) async fn resolve_publication(&self, connection: &mut Connection) -> Result<Self> {
+        let sql = format!(
+            "SELECT to_json(NOT has_database_privilege(current_database(), 'CREATE')
+                AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{}')
+                AND EXISTS (SELECT FROM pg_publication WHERE pubname = '{}' AND NOT pg_has_role(pubowner, 'USAGE')))",
+            self.name,
+            Self::DEFAULT
+        );
+        let has_default_publication = self.is_for_development() && connection.query_json(&sql).await?;
+        Ok(Self { name: self.name.clone(), has_default_publication })
     }
 }
 
@@ -43,7 +70,7 @@ impl FromStr for SlotName {
     fn from_str(text: &str) -> Result<Self, String> {
         let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
         if text.len() <= NAME_BYTES_MAX && text.starts_with(char::is_lowercase) && text.bytes().all(is_allowed) {
-            return Ok(Self(text.to_owned()));
+            return Ok(Self { name: text.to_owned(), has_default_publication: false });
         }
         Err(format!(
             "expected a lowercase letter, then lowercase letters, digits or underscores: {NAME_BYTES_MAX} at most"
@@ -163,7 +190,7 @@ pub(crate) async fn publish_listed_tables(
         return Err(SourceError::Setup(format!(
             "publication {} must publish insert, update, delete and truncate, with no row filter, column list \
              or publish_via_partition_root; drop it, or choose another --postgres-slot",
-            quote_identifier(name.as_str())
+            quote_identifier(name.get_publication_name())
         )));
     }
     extend_publication(connection, tables, name, mapping.publication.is_some()).await?;
@@ -194,7 +221,7 @@ async fn extend_publication(
     name: &SlotName,
     has_publication: bool,
 ) -> Result<()> {
-    let name = quote_identifier(name.as_str());
+    let name = quote_identifier(name.get_publication_name());
     let unpublished_tables = tables.iter().filter(|table| !has_publication || !table.is_in_publication());
     let tables: Vec<_> = unpublished_tables.map(|table| table.qualified_name.as_str()).collect();
     let sql = match (has_publication, tables.join(", ")) {
@@ -226,7 +253,8 @@ async fn alter_publication(connection: &mut Connection, sql: &str, qualified_nam
 }
 
 pub(crate) async fn unpublish_table(connection: &mut Connection, qualified_name: &str, name: &SlotName) -> Result<()> {
-    let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {qualified_name}", quote_identifier(name.as_str()));
+    let sql =
+        format!("ALTER PUBLICATION {} DROP TABLE ONLY {qualified_name}", quote_identifier(name.get_publication_name()));
     let result = alter_publication(connection, &sql, &[qualified_name]).await;
     result.map_err(|error| SourceError::Setup(format!("{error}\nAs the publication's owner, run: {sql};")))?;
     tracing::info!(table = qualified_name, "removed a table from the publication");

@@ -24,9 +24,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Unchanged files are compiled again this often, since a migration can change their types or cure their errors.
 const RECOMPILE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A slot whose name starts with this belongs to a development cluster, so a new one may replace it.
-const SLOT_PREFIX: &str = "livejoin_dev";
-
 const LOG_FILE_NAME: &str = "nodes.log";
 
 #[derive(Debug, clap::Args)]
@@ -45,7 +42,7 @@ pub struct DevOptions {
 
     /// Name of the replication slot and of the publication. A new --data-dir replaces an unused slot whose name starts with
     /// livejoin_dev
-    #[arg(long, value_name = "NAME", default_value = SLOT_PREFIX, requires = "postgres")]
+    #[arg(long, value_name = "NAME", default_value = SlotName::DEVELOPMENT_PREFIX, requires = "postgres")]
     postgres_slot: SlotName,
 
     /// Directory for the log, the generated secrets and the nodes' messages; delete it to start anew
@@ -112,7 +109,7 @@ pub async fn run_dev(options: DevOptions, logging: &LoggingOptions) -> anyhow::R
 /// A new log refuses the slot of a deleted one.
 async fn drop_abandoned_slot(ClusterOptions { upstream, data_directory, .. }: &ClusterOptions) -> anyhow::Result<()> {
     if let UpstreamOptions { postgres: Some(url), postgres_slot } = upstream
-        && postgres_slot.as_str().starts_with(SLOT_PREFIX)
+        && postgres_slot.is_for_development()
         && !data_directory.join(DEPLOY_MARKER_FILE_NAME).exists()
     {
         drop_inactive_slot(url, postgres_slot).await?;

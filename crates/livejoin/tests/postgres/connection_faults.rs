@@ -92,7 +92,6 @@ fn hand_over_when_the_active_source_is_cut_off_from_postgres() {
 }
 
 #[test]
-#[should_panic(expected = "PG8: the timeouts of the sockets decide the handover during a snapshot")]
 fn hand_over_when_the_active_source_is_cut_off_during_a_snapshot() {
     let (database, proxy) = (Database::start(SCHEMA), Arc::<ProxyState>::default());
     let url = format!("postgresql://postgres@{}/postgres", start_proxy(database.port.get_address(), proxy.clone()));

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::database::Database;
-use crate::open_operator_bugs::start_with_unprivileged_role;
+use crate::unprivileged_role::start_with_unprivileged_role;
 
 struct DevProcess<'a> {
     process: Child,
@@ -89,7 +89,6 @@ fn follow_edits_and_migrations_and_start_again_without_the_state() {
 }
 
 #[test]
-#[should_panic(expected = "TOOL20: dev fails with the role and the publication of the README")]
 fn start_with_the_role_of_the_readme() {
     let (_database, url) = start_with_unprivileged_role("");
     let directory = tempfile::tempdir().unwrap();

@@ -35,7 +35,6 @@ fn deploy_beside_open_transaction<T>(script: &Script, while_pending: impl FnOnce
 }
 
 #[test]
-#[should_panic(expected = "TOOL19: status has no notice of a deploy that waits for an open transaction")]
 fn report_a_deploy_that_waits_for_an_open_transaction() {
     let script = Script::start(SCHEMA, QUERY, &[]);
     let has_notice =

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use livejoin_data::TableId;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::SessionConfig;
 use super::handle::SourceHandle;
@@ -25,6 +25,7 @@ use crate::tables::CopySnapshot;
 
 const CONCURRENT_COPY_COUNT_MAX: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const REPORTED_WAIT_MIN: Duration = Duration::from_millis(250);
 const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
@@ -111,11 +112,28 @@ impl Backfills<'_> {
             // The next catalog check finds the change, and the table is requested again.
             return publish_table(&mut connection, &mapping.upstream, &self.config.slot_name).await;
         }
-        wait_for_writers(&mut connection, &mapping).await?;
+        self.report_wait(&mapping, wait_for_writers(&mut connection, &mapping)).await?;
         let Some((id, mapping)) = self.start_backfill(&mut connection, mapping).await? else { return Ok(()) };
         let result = self.copy_rows(&mut connection, id, &mapping).await;
         let outcome = result.as_ref().map_err(ToString::to_string).copied();
         self.handle.call(move |ingest| ingest.finish_copy(id, outcome)).await?;
+        result
+    }
+
+    /// Runs `wait`, and shows it in the source's status once it takes `REPORTED_WAIT_MIN`.
+    async fn report_wait(&self, mapping: &TableMapping, wait: impl Future<Output = Result<()>>) -> Result<()> {
+        let mut wait = std::pin::pin!(wait);
+        if let Ok(result) = timeout(REPORTED_WAIT_MIN, &mut wait).await {
+            return result;
+        }
+        let set_blocked = |is_blocked| {
+            let name = mapping.table.name.clone();
+            self.handle.call(move |ingest| ingest.set_copy_blocked(name, is_blocked))
+        };
+        set_blocked(true).await?;
+        tracing::info!(table = mapping.table.name, "the copy of a table waits for a transaction that writes to it");
+        let result = wait.await;
+        set_blocked(false).await?;
         result
     }
 
@@ -182,15 +200,7 @@ async fn wait_for_writers(connection: &mut Connection, mapping: &TableMapping) -
     // A transaction that is prepared during the first wait gets another virtual id, and no process.
     for filter in ["", "AND pid IS NULL"] {
         let mut holders = connection.execute(&format!("{holders_sql} {filter}")).await?.get_value(0, 0);
-        let mut poll_count = 0;
         while let Some(virtual_ids) = holders {
-            poll_count += 1;
-            if poll_count == 10 {
-                tracing::info!(
-                    table = mapping.table.name,
-                    "the copy of a table waits for a transaction that writes to it"
-                );
-            }
             sleep(POLL_INTERVAL).await;
             let condition = format!("virtualtransaction = ANY(string_to_array({}, ' '))", quote_literal(&virtual_ids));
             holders = connection.execute(&format!("{holders_sql} AND {condition}")).await?.get_value(0, 0);

@@ -54,6 +54,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A failed snapshot is repeated after this multiple of its duration, which bounds the load on PostgreSQL.
 const SNAPSHOT_RETRY_FACTOR: u32 = 2;
 
+#[derive(Clone)]
 pub(crate) struct SessionConfig {
     pub url: PostgresUrl,
     pub slot_name: SlotName,
@@ -137,6 +138,8 @@ async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut 
     let application_name = handle.call(|ingest| ingest.get_application_name()).await?;
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
+    let config =
+        &SessionConfig { slot_name: config.slot_name.resolve_publication(&mut control).await?, ..config.clone() };
     let target = Target::read(&mut control).await?;
     if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
         // The slot of the former run shows nothing about this one.
@@ -149,10 +152,12 @@ async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut 
     };
     enable_statistics(&mut replication).await?;
     let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
+    let responded_at = control.subscribe_to_responses();
     let session = Session { handle, config, target: &target, control, replication };
     tokio::select! {
         result = replicate_tables(session, slot, wal_proof, &application_name, retry) => result,
         result = target.watch_backends(&config.url, backend_pids) => result,
+        result = watch_isolation(handle, &config.url, responded_at) => result,
     }
 }
 
@@ -294,14 +299,12 @@ async fn replicate_tables(
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
     handle.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
-    let responded_at = session.control.subscribe_to_responses();
     let backfills = Backfills { handle, config, target, stream_lock: &stream_lock };
     tokio::select! {
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
         result = backfills.copy_missing_tables() => result,
         result = publication::watch_publication(config, needed_relation_ids) => result,
         result = target.watch_url(handle, &config.url, &stream_lock) => result,
-        result = watch_isolation(handle, &config.url, responded_at) => result,
         result = watch_newest_zone_rules(&config.url, settings) => result,
     }
 }

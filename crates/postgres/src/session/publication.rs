@@ -1,7 +1,7 @@
 //! Keeps the publication from breaking other sessions: PostgreSQL refuses to update a published table without a replica
 //! identity, and to restore a publication that exists.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -20,6 +20,28 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A session of `psql` that no poll has seen writing for this long runs no restore.
+const PSQL_PAUSE_MAX: Duration = Duration::from_secs(3);
+
+/// The locks of another role's session are visible, and its state may not be.
+const RESTORE_STATE_SQL: &str = "WITH session AS (SELECT * FROM pg_stat_activity WHERE datname = current_database())
+    SELECT json_build_object(
+        'publication_id', (SELECT oid::bigint FROM pg_publication WHERE pubname = ':publication'),
+        'has_pg_restore', EXISTS (SELECT FROM session WHERE application_name = 'pg_restore'),
+        'psql_sessions', (
+            SELECT coalesce(json_object_agg(pid, coalesce(state, '') NOT LIKE 'idle in transaction%' AND pid IN (
+                SELECT pid FROM pg_locks WHERE pid IS NOT NULL AND locktype IN ('relation', 'object', 'transactionid')
+                    AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock'))), '{}')
+            FROM session WHERE application_name = 'psql'))";
+
+#[derive(Deserialize)]
+struct RestoreState {
+    publication_id: Option<u32>,
+    has_pg_restore: bool,
+    /// Whether each is writing, by its process id.
+    psql_sessions: BTreeMap<u32, bool>,
+}
+
 #[derive(Deserialize)]
 struct UnneededTable {
     qualified_name: String,
@@ -30,27 +52,31 @@ struct UnneededTable {
 }
 
 /// Returns at once if the publication has `expected_id`. Otherwise the session that has dropped it may be about to create and
-/// fill it, so this waits while `pg_restore` is connected, and for `migration_timeout` while the publication is missing.
+/// fill it, so this waits while a restore runs, and for `migration_timeout` while the publication is missing.
+///
+/// `psql` may also be interactive, or start again and again. So it counts only if it was connected at first, and while it writes.
 pub(super) async fn wait_for_restore(
     connection: &mut Connection,
     config: &SessionConfig,
     expected_id: Option<u32>,
 ) -> Result<()> {
-    let sql = format!(
-        "SELECT json_build_array((SELECT oid::bigint FROM pg_publication WHERE pubname = '{}'), EXISTS (
-            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'))",
-        config.slot_name.as_str()
-    );
-    let (deadline, mut has_logged) = (Instant::now() + config.migration_timeout, false);
+    let sql = RESTORE_STATE_SQL.replace(":publication", config.slot_name.get_publication_name());
+    let (started_at, mut has_logged) = (Instant::now(), false);
+    let mut state: RestoreState = connection.query_json(&sql).await?;
+    let mut write_times = BTreeMap::from_iter(state.psql_sessions.keys().map(|&pid| (pid, started_at)));
     loop {
-        let (id, is_restoring): (Option<u32>, bool) = connection.query_json(&sql).await?;
-        if id.is_some() && id == expected_id || !is_restoring && (id.is_some() || Instant::now() >= deadline) {
+        write_times.retain(|pid, _| state.psql_sessions.contains_key(pid));
+        write_times.iter_mut().filter(|(pid, _)| state.psql_sessions[pid]).for_each(|(_, time)| *time = Instant::now());
+        let is_restoring = state.has_pg_restore || write_times.values().any(|time| time.elapsed() < PSQL_PAUSE_MAX);
+        let is_due = state.publication_id.is_some() || started_at.elapsed() >= config.migration_timeout;
+        if state.publication_id.is_some_and(|id| Some(id) == expected_id) || !is_restoring && is_due {
             return Ok(());
         }
         if !std::mem::replace(&mut has_logged, true) {
             tracing::warn!(is_restoring, "the publication was dropped; waiting for a restore or a migration to end");
         }
         sleep(RESTORE_POLL_INTERVAL).await;
+        state = connection.query_json(&sql).await?;
     }
 }
 
@@ -78,7 +104,7 @@ pub(super) async fn watch_publication(
 
 async fn unpublish_unneeded_tables(config: &SessionConfig, needed_ids: BTreeSet<u32>) -> Result<()> {
     let mut connection = Connection::open_for_queries(&config.url, "livejoin-publication").await?;
-    let (publication, needed_ids) = (config.slot_name.as_str(), format_id_array(needed_ids.into_iter()));
+    let (publication, needed_ids) = (config.slot_name.get_publication_name(), format_id_array(needed_ids.into_iter()));
     let sql = format!(
         "SELECT coalesce(json_agg(json_build_object(
             'qualified_name', format('%I.%I', nspname, relname),

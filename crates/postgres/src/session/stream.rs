@@ -256,7 +256,7 @@ impl Session<'_> {
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
         let options = [
             ("proto_version", &*protocol_version),
-            ("publication_names", name),
+            ("publication_names", config.slot_name.get_publication_name()),
             ("messages", "true"),
             ("streaming", "true"),
         ];

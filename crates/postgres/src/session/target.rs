@@ -30,7 +30,7 @@ const LOGIN_REFUSAL_STATES: [&str; 5] = [TOO_MANY_CONNECTIONS, "28000", "28P01",
 /// A standby is still ready after this many refused probes only if a later check of its own has succeeded.
 const HANDOVER_REFUSAL_COUNT: u32 = 3;
 
-/// While the source streams, its control connection has a response at least once per second, or runs a slow statement.
+/// While the source streams or reads rows, its control connection has a response at least once per second, or a statement is slow.
 const CONTROL_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 const TARGET_SQL: &str = "SELECT json_build_object(

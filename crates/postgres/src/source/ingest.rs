@@ -67,6 +67,9 @@ const SLICE_ROW_COUNT: usize = 64;
 /// commit's: no commit can end there, since its WAL record is longer.
 const DEPLOY_POSITION_COUNT: u64 = 2;
 
+/// PostgreSQL gives it to no transaction.
+const INVALID_XID: u32 = 0;
+
 pub(super) struct Active {
     pub origin: Origin,
     pub is_origin_changed: bool,
@@ -220,6 +223,18 @@ impl Active {
     /// Returns why queries wait whose tables may be exact, by the name of the query.
     pub fn list_waiting_queries(&self) -> WaitReasons {
         self.stream.as_ref().map(|stream| stream.tables.list_waiting_queries()).unwrap_or_default()
+    }
+
+    /// Returns what the pending deploy waits for, if there is one.
+    pub fn describe_pending_deploy(&self) -> Option<String> {
+        self.deployment.get_pending_id()?;
+        let Some(Stream { tables, .. }) = &self.stream else { return Some("the replication stream".to_owned()) };
+        let waits = tables.list_deploy_waits().into_iter().map(|(name, reason)| format!("{name} ({reason})"));
+        Some(match Vec::from_iter(waits).join(", ") {
+            _ if !tables.has_target() => "the catalog, or a lock on a table that it reads".to_owned(),
+            waits if waits.is_empty() => "its routings, or the replication stream".to_owned(),
+            waits => format!("tables: {waits}"),
+        })
     }
 
     /// Copies the revisions of the session's tables and definitions to the checkpoint.
@@ -531,10 +546,12 @@ impl Ingest<'_> {
                     self.split_batch(batch);
                     return Ok(());
                 }
-                let Some(event) = self.take_event(&mut batch) else { break };
-                result = event.and_then(|event| self.apply_event(event, &mut batch.progress_lsn));
-                if result.is_err() {
-                    break;
+                if !self.add_slice_before(batch.events.as_slice().first()) {
+                    let Some(event) = self.take_event(&mut batch) else { break };
+                    result = event.and_then(|event| self.apply_event(event, &mut batch.progress_lsn));
+                    if result.is_err() {
+                        break;
+                    }
                 }
             }
             if self.environment.get_time() >= deadline || self.has_router_overflowed() {
@@ -646,6 +663,38 @@ impl Ingest<'_> {
         }
     }
 
+    /// Adds an empty commit with a slice of the large transactions, if `next_event` commits one that would lengthen their
+    /// queue. A backlog may have no other commits. Returns whether it has added one.
+    fn add_slice_before(&mut self, next_event: Option<&Result<Event>>) -> bool {
+        let Some(&Ok(Event::Commit { commit, kind, .. })) = next_event else { return false };
+        if !self.active.get_stream_mut().tables.needs_slices_before(commit.transaction_id) {
+            return false;
+        }
+        let lsn_offset = self.active.get_snapshot_mut().lsn_offset;
+        // The database is the same at every LSN between two commits.
+        let end_lsn = self.writer.get_version().position - lsn_offset + DEPLOY_POSITION_COUNT + 1;
+        if end_lsn > commit.start_lsn {
+            return false;
+        }
+        let empty_commit = Commit { start_lsn: end_lsn, end_lsn, transaction_id: INVALID_XID, time_us: i64::MIN };
+        self.prepare_position(&empty_commit, kind, true);
+        self.active.get_stream_mut().tables.start_commit(&empty_commit);
+        true
+    }
+
+    /// Adds the position of `commit` to the log, after the deploy that it needs.
+    fn prepare_position(&mut self, commit: &Commit, kind: CommitKind, has_slice: bool) {
+        let slice_row_count = if has_slice { SLICE_PREFETCH_COUNT * self.active.prefetch_size.get_size() } else { 0 };
+        let lsn_offset = self.active.get_snapshot_mut().lsn_offset;
+        let head_lsn = self.writer.get_version().position - lsn_offset;
+        let tables = &mut self.active.get_stream_mut().tables;
+        tables.prepare_commit(self.replica, commit, head_lsn, slice_row_count);
+        if tables.is_deploy_due() || self.is_routing_deploy_due() {
+            self.deploy_tables(self.get_clock_unix_time_us(commit, kind));
+        }
+        self.writer.add_commit(commit.end_lsn + lsn_offset);
+    }
+
     fn add_commit(&mut self, commit: Commit, mut kind: CommitKind, mutation_ids: &[MutationId]) -> Result<(), Reload> {
         let tables = &self.active.get_stream_mut().tables;
         kind.has_rows &= !tables.is_ineffective(commit.transaction_id);
@@ -678,21 +727,11 @@ impl Ingest<'_> {
         let stream = self.active.get_stream_mut();
         // Otherwise a source that is behind would receive large transactions faster than it applies them.
         let is_slice_due = std::mem::take(&mut stream.is_slice_due) || stream.tables.has_queued_large_transactions();
-        let slice_row_count = if is_slice_due && self.has_background_capacity() {
-            SLICE_PREFETCH_COUNT * self.active.prefetch_size.get_size()
-        } else {
-            0
-        };
-        let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
         let can_change_results = kind.has_rows || self.replica.has_clock_readers();
-        let gap_lsn = self.active.check_gaps.take_gap_lsn(commit.end_lsn, can_change_results);
-        let tables = &mut self.active.get_stream_mut().tables;
-        gap_lsn.into_iter().for_each(|lsn| tables.observe_gap(lsn));
-        tables.prepare_commit(self.replica, &commit, head_lsn, slice_row_count);
-        if tables.is_deploy_due() || self.is_routing_deploy_due() {
-            self.deploy_tables(self.get_clock_unix_time_us(&commit, kind));
+        if let Some(lsn) = self.active.check_gaps.take_gap_lsn(commit.end_lsn, can_change_results) {
+            self.active.get_stream_mut().tables.observe_gap(lsn);
         }
-        self.writer.add_commit(position);
+        self.prepare_position(&commit, kind, is_slice_due && self.has_background_capacity());
         self.write_commit_time(&commit, kind);
         let (version, now) = (self.writer.get_version(), self.environment.get_time());
         self.active.mutation_ids.add_commit(self.replica, version, mutation_ids, now, |stream, change| {

@@ -155,6 +155,12 @@ impl Ingest<'_> {
         }
     }
 
+    /// Records whether the copy of the table `name` waits for an open transaction.
+    pub fn set_copy_blocked(&mut self, name: String, is_blocked: bool) {
+        let names = &mut self.active.get_stream_mut().tables.blocked_copy_names;
+        _ = if is_blocked { names.insert(name) } else { names.remove(&name) };
+    }
+
     pub fn list_missing_tables(&mut self) -> Vec<Arc<TableMapping>> {
         // Before the session's first commit, its history is not proven.
         let stream = self.active.get_stream_mut();

@@ -359,6 +359,7 @@ impl Node for Source {
         }
         status["waiting_tables"] = json!(self.active.as_ref().map(Active::list_waiting_tables).unwrap_or_default());
         status["waiting_queries"] = json!(self.active.as_ref().map(Active::list_waiting_queries).unwrap_or_default());
+        status["pending_deploy"] = json!(self.active.as_ref().and_then(Active::describe_pending_deploy));
         status
     }
 }

@@ -81,6 +81,8 @@ pub(super) struct TableCopy {
     large_writes: BTreeMap<u32, LargeWrites>,
     /// Those of committed transactions, in the order of their commits. Their slices pass through `stage`, if any.
     unapplied: VecDeque<LargeWrites>,
+    /// The large writes that have arrived while `has_queued_transactions` holds, minus the slices since.
+    excess_write_count: usize,
     /// The writes of the newest commit that the replica and the log still lack.
     committed_writes: btree_map::IntoIter<Vec<u8>, Write>,
     /// Buffers on their way to `stage`. Like `committed_writes`, they are applied before the next message.
@@ -113,6 +115,7 @@ impl TableCopy {
             buffers: BTreeMap::new(),
             large_writes: BTreeMap::new(),
             unapplied: VecDeque::new(),
+            excess_write_count: 0,
             committed_writes: Default::default(),
             spilled_writes: Vec::new(),
             spilled_xids: BTreeSet::new(),
@@ -447,6 +450,7 @@ impl TableCopy {
             .iter()
             .for_each(|write| large.mark_write(replica, &self.mapping, old_row.as_deref(), write, is_contending));
         large.set_write(writer, &key, write);
+        self.excess_write_count = if self.has_queued_transactions() { self.excess_write_count + 1 } else { 0 };
     }
 
     fn stage_row(&mut self, replica: &mut WriterReplica, key: &[u8], row: Option<&[u8]>) {
@@ -572,8 +576,18 @@ impl TableCopy {
             replica,
             slice.iter().map(|(key, _)| UpcomingChange { table: self.id, key, inserted_row: None }),
         );
+        self.excess_write_count = self.excess_write_count.saturating_sub(slice.len());
         rows.extend(slice);
         has_new_footprint
+    }
+
+    pub fn has_queued_transactions(&self) -> bool {
+        self.unapplied.len() > 1
+    }
+
+    /// Returns whether the commit of `xid` would lengthen a queue of large transactions that arrive faster than their slices.
+    pub fn needs_slices_before(&self, xid: u32) -> bool {
+        self.excess_write_count > 0 && self.has_queued_transactions() && self.large_writes.contains_key(&xid)
     }
 
     pub fn has_footprint(&self) -> bool {

@@ -87,6 +87,8 @@ pub(crate) struct Tables {
     discard_causes: BTreeMap<String, String>,
     /// The tables without a live copy whose newest copy has failed. A pending deploy may be the remedy.
     uncopyable_names: BTreeSet<String>,
+    /// The tables whose copies wait for an open transaction.
+    pub blocked_copy_names: BTreeSet<String>,
     is_deploy_due: bool,
     /// Whether a deployed query that the current mapping refuses waits instead of failing. One with a locked definition always does.
     pub is_refusal_delayed: bool,
@@ -135,6 +137,7 @@ impl Tables {
             transactions: DeliveredTransactions::default(),
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
+            blocked_copy_names: BTreeSet::new(),
             is_deploy_due: true,
             is_refusal_delayed: !mappings.current.list_refused_names().is_empty(),
             transaction_bytes_max,
@@ -464,7 +467,11 @@ impl Tables {
 
     /// Returns whether a table has the unapplied writes of more than one transaction.
     pub fn has_queued_large_transactions(&self) -> bool {
-        self.copies.iter().any(|copy| copy.list_unapplied_footprints().nth(1).is_some())
+        self.copies.iter().any(TableCopy::has_queued_transactions)
+    }
+
+    pub fn needs_slices_before(&self, xid: u32) -> bool {
+        self.copies.iter().any(|copy| copy.needs_slices_before(xid))
     }
 
     fn prepare_large_writes(&mut self, replica: &WriterReplica, xid: u32, slice_row_count: usize) {

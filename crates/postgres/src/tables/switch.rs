@@ -14,6 +14,9 @@ use super::{CopiedRow, CopySnapshot, Mappings, Tables, WaitReasons, add_query_wa
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
 
+const ALTERED_REASON: &str = "an open transaction has altered it";
+const BLOCKED_COPY_REASON: &str = "its copy waits for an open transaction that has written to it or locked it";
+
 /// The table ids of a log.
 pub(crate) trait TableIds {
     /// Returns whether the log may have rows under `id`.
@@ -188,15 +191,29 @@ impl Tables {
         self.is_deploy_due = true;
     }
 
-    /// Makes the complete staged copies live. While a deploy is pending, that happens for all its tables at once.
-    /// Returns whether the target has become the current mapping.
-    pub fn switch_copies(&mut self, replica: &mut WriterReplica) -> bool {
-        let is_ready = |mapping: &Arc<TableMapping>| match self.find_copy(&mapping.table.name, false) {
+    /// Lists the tables for which the pending deploy waits.
+    fn list_unready_tables(&self) -> impl Iterator<Item = &Arc<TableMapping>> {
+        let is_ready = |mapping: &TableMapping| match self.find_copy(&mapping.table.name, false) {
             Some(copy) => self.can_switch_to(copy),
             None => self.find_copy_cause(mapping).is_none() || self.is_left_waiting(mapping),
         };
-        let is_unproven = self.query_waits.is_target_unproven();
-        if self.mappings.target.as_ref().is_some_and(|target| is_unproven || !target.tables.iter().all(is_ready)) {
+        self.mappings.target.iter().flat_map(|target| &target.tables).filter(move |mapping| !is_ready(mapping))
+    }
+
+    /// Returns why the pending deploy waits, by the name of the table.
+    pub fn list_deploy_waits(&self) -> BTreeMap<String, &'static str> {
+        let find_reason = |mapping: &TableMapping| match self.blocked_copy_names.contains(&mapping.table.name) {
+            true => BLOCKED_COPY_REASON,
+            false if self.check.altered_table_ids.contains(&mapping.upstream.id) => ALTERED_REASON,
+            false => mapping.describe_missing_rows(),
+        };
+        self.list_unready_tables().map(|mapping| (mapping.table.name.clone(), find_reason(mapping))).collect()
+    }
+
+    /// Makes the complete staged copies live. While a deploy is pending, that happens for all its tables at once.
+    /// Returns whether the target has become the current mapping.
+    pub fn switch_copies(&mut self, replica: &mut WriterReplica) -> bool {
+        if self.has_target() && self.query_waits.is_target_unproven() || self.list_unready_tables().next().is_some() {
             return false;
         }
         self.make_copies_live(replica, |_| true);
@@ -370,9 +387,7 @@ impl Tables {
         let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
         let collation_reason =
             copy.revision.collation_change_lsn.map(|_| "the definition of a column may have changed");
-        copy.find_table_wait_reason()
-            .or(collation_reason)
-            .or(is_altered.then_some("an open transaction has altered it"))
+        copy.find_table_wait_reason().or(collation_reason).or(is_altered.then_some(ALTERED_REASON))
     }
 
     pub fn list_waiting_queries(&self) -> WaitReasons {
@@ -387,6 +402,7 @@ impl Tables {
         let describe_table = |mapping: &Arc<TableMapping>| {
             let name = &mapping.table.name;
             let reason = self.find_wait_reason(name).or_else(|| self.find_copy(name, true)?.find_wait_reason())?;
+            let reason = if self.blocked_copy_names.contains(name) { BLOCKED_COPY_REASON } else { reason };
             let cause = mapping.problem.clone().or_else(|| self.find_copy_cause(mapping));
             Some((mapping.table.name.clone(), cause.map_or(reason.to_owned(), |cause| format!("{reason}: {cause}"))))
         };
