@@ -46,6 +46,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The log's storage layout](log-storage.md)
 - [A log server that is slow or half reachable, and corrupt blocks](slow-log-servers.md)
 - [Streams larger than a log server's memory](large-streams.md)
+- [Merges that free their input as they proceed](incremental-merges.md)
 - [Group commit and the writer's pipeline](group-commit.md)
 - [The writer's row store](row-store.md)
 - [The PostgreSQL source's rows on disk](source-store.md)

@@ -22,11 +22,12 @@ first merge uses most of the reserve and frees no whole file. Then neither the n
 **Why it is safe.** Each change withholds a commit, fails a read that its sender repeats, or chooses another of the existing rewrites.
 None changes what a rewrite keeps, or when a commit is acknowledged.
 
-**What remains.** A stream that is larger than the free space cannot be merged, so its disk must be enlarged. A merge that frees its input as it goes
+**What remained.** A stream that is larger than the free space cannot be merged, so its disk must be enlarged. A merge that frees its input as it goes
 would need snapshots of a part of the keys, in files, loads and copies. That was not built.
 
 **Test.** `full_disks::continue_when_the_live_rows_on_full_disks_exceed_the_reserve`, and `low_disk_space` in `crates/simulation`, which adds other faults.
 
 **Cost.** Commits stop earlier on a nearly full disk. A bulk load of one stream that reaches three quarters of the disk waits for one retention period.
 
-**Expected failure** for what remains: `continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks`.
+**Closed** by [merges that free their input](../incremental-merges.md), which replace the reserve above. The expected failure
+`continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks` is now a test.

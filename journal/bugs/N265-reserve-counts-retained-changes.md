@@ -17,6 +17,6 @@ within one retention period, its merge never fitted. A server now scans such a s
 rows that it finds. That only withholds commits. The test is `continue_after_overwrites_of_a_stream_that_was_loaded_within_the_retention`, with 38% of
 the disks. With 43% it fails, as in [N103](N103-full-disks-never-compact.md). Two variants failed with 33%: see [N670](N670-compressible-overwrites.md).
 
-**Expected failure** for what remains: `continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks`, which it shares with N103.
+**Closed** with N103 by [merges that free their input](../incremental-merges.md). The scans and the estimate are deleted.
 
 **Cost.** On a nearly full disk, one scan of a large stream each time that it grows by a sixteenth.

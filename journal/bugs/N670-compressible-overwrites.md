@@ -29,3 +29,5 @@ stopped commits at 249 to 273 MB of free space, and with it at 366 to 371 MB (th
 
 **Cost.** A scan that writes nothing now compresses its rows. Commits can wait for a scan of a stream that is about as large as the free space, or
 larger: once after a restart, and when its rows reach that size. That can exceed 10 s: see [N811](N811-row-scan-stops-commits.md).
+
+**Superseded** by [merges that free their input](../incremental-merges.md). The reserve no longer depends on the rows. The three tests in `crates/primary` are unchanged.

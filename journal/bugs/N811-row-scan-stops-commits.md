@@ -1,4 +1,4 @@
-# N811: a row scan stops all commits on half-full disks (partly fixed)
+# N811: a row scan stops all commits on half-full disks
 
 **Found by** an independent model that tested the fix of [N670](N670-compressible-overwrites.md), which caused it.
 
@@ -32,7 +32,7 @@ commits then stopped at 351 MB free or more in four runs, as before the second f
 
 **Rejected.** A count of distinct keys per block: 200 overwritten rows can be most of a stream's bytes, and it would change the format of the data files.
 
-**What remains.** A large stream of which over a sixteenth is overwritten still needs the scans. Commits wait for them once its rows are nearly as large as the free space,
+**What remained.** A large stream of which over a sixteenth is overwritten still needs the scans. Commits wait for them once its rows are nearly as large as the free space,
 which is just below the limit of [N103](N103-full-disks-never-compact.md): overwrites at full speed with 37% of the disks stopped commits for 7 s of every 10 s.
 [Compressible rows](N942-compressible-rows-are-scanned.md) need fewer overwrites. Commits also wait while two servers without `stream-statistics` sample a stream, as after an upgrade.
 
@@ -43,7 +43,9 @@ which is just below the limit of [N103](N103-full-disks-never-compact.md): overw
 **Tests.** `commit_after_each_step_of_a_rolling_restart_with_half_full_disks` and `keep_committing_while_a_bulk_load_fills_half_of_the_disks` in `crates/primary`;
 `estimate_the_garbage_of_overwrites_and_deletes_of_any_size`, `reserve_sampled_rows_that_may_fit_once_the_stream_has_garbage` and
 `write_nothing_for_small_rows_whose_positions_take_an_eighth_of_their_parts` in `crates/log`.
-The expected failure is `keep_committing_while_two_servers_without_statistics_sample_a_stream`.
+The expected failure was `keep_committing_while_two_servers_without_statistics_sample_a_stream`.
 
 **Cost.** Such a server becomes ready one scan later: after about 5 s instead of 0.3 s in those runs. Once the free space is below twice a large stream's size, the server reads each
 of its blocks once more, and keeps about 400 kB for it. If a loaded stream takes up to 60% of the disks and is then overwritten, commits wait once for its scan.
+
+**Closed** by [merges that free their input](../incremental-merges.md). No commit waits for a scan any longer, and both fixes above are deleted with their unit tests. The expected failure is now a test.

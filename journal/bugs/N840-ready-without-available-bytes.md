@@ -22,3 +22,5 @@ instead of 12 to 19 s (one run each).
 **Test.** `keep_committing_when_all_servers_restart_with_half_full_disks_and_overwrites` in `crates/primary`.
 
 **Cost.** One small file, written after each scan of a large stream. The first start after an upgrade still reads those streams twice.
+
+**Superseded** by [merges that free their input](../incremental-merges.md). The file is gone: a start examines its streams again, while commits and the merges of smaller streams continue. The test is unchanged.

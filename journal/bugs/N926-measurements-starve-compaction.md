@@ -13,3 +13,5 @@
 **Test.** `compact_a_stream_that_grows_faster_than_one_server_measures_it` in `crates/primary`.
 
 **Cost.** Commits that wait for a measurement can also wait for the rewrites before it.
+
+**Superseded** by [merges that free their input](../incremental-merges.md). There are no measurements any longer. The test is unchanged.

@@ -1,4 +1,4 @@
-# N942: a bulk load of compressible rows with a few updates still waits for scans (open)
+# N942: a bulk load of compressible rows with a few updates still waits for scans
 
 **Found by** an independent model that tested the second fix of [N811](N811-row-scan-stops-commits.md).
 
@@ -6,7 +6,9 @@
 
 **Cause.** The sampling compares the uncompressed garbage with a sixteenth of the compressed stream. At a compression ratio of 3, that is about 2% of the rows.
 
-**Why it stays.** No fix was built. Scaling the garbage by the ratio of its stream or its block would overlook incompressible overwrites between compressible rows, which
+**Why it stayed at first.** No fix was built. Scaling the garbage by the ratio of its stream or its block would overlook incompressible overwrites between compressible rows, which
 [stops commits for good](N670-compressible-overwrites.md). A fix needs the compressed size of the sampled changes themselves.
 
-**Test.** `keep_committing_during_a_bulk_load_of_compressible_rows_with_few_overwrites` in `crates/primary` is the expected failure.
+**Test.** `keep_committing_during_a_bulk_load_of_compressible_rows_with_few_overwrites` in `crates/primary` was the expected failure.
+
+**Closed** by [merges that free their input](../incremental-merges.md). The reserve no longer depends on the garbage, so nothing is sampled. The test passes.

@@ -199,7 +199,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
 | N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
 | N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
-| N103 | **partly fixed** | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
+| N103 | fixed | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
 | N104 | fixed | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
 | N120 | fixed | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
 | N121 | fixed | [a shared count below a `LIMIT` made a bulk insert quadratic](N121-shared-count-below-limit.md) |
@@ -248,7 +248,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N262 | fixed | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
 | N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
-| N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
+| N265 | fixed | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | fixed | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
 | N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
@@ -429,7 +429,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N1012 | fixed | [`check` accepted weak first conditions of a `CASE`](N1012-weak-case-conditions.md) |
 | N1013 | fixed | [a value that is compared with a cast of a domain array is rounded](N1013-cast-of-a-domain-array.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
-| N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
+| N811 | fixed | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | fixed | [`check` accepted further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N871 | fixed | [`FROM ONLY` a partitioned table returned its partitions' rows](N871-only-a-partitioned-table.md) |
 | N873 | fixed | [the cast of `xml` to `text` was accepted, and differed](N873-cast-of-xml.md) |
@@ -479,8 +479,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N910 | fixed | [an origin's time without an `Origin` message moves `now()`](N910-origin-time-without-an-origin-message.md) |
 | N925 | fixed | [a failed write of a scratch file or a compaction stopped a log server](N925-scratch-write-on-a-full-disk.md) |
 | N926 | fixed | [a log server that kept measuring a stream never compacted it](N926-measurements-starve-compaction.md) |
-| N942 | **open** | [a bulk load of compressible rows with a few updates still waits for scans](N942-compressible-rows-are-scanned.md) |
-| N943 | **open** | [one of three equal log disks fills while its peers compact](N943-one-server-misses-its-merge.md) |
+| N942 | fixed | [a bulk load of compressible rows with a few updates still waits for scans](N942-compressible-rows-are-scanned.md) |
+| N943 | fixed | [one of three equal log disks fills while its peers compact](N943-one-server-misses-its-merge.md) |
 | N1410 | fixed | [a view kept the old version of a row whose unreadable value became readable](N1410-row-changes-between-two-scans.md) |
 | E1 | fixed | [`now()` was NULL after a rewind](E1-null-time.md) |
 | E7 | fixed | [an omitted computed default was stored as NULL](E7-omitted-default.md) |

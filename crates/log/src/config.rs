@@ -102,11 +102,6 @@ impl LogConfig {
         self.flush_bytes as u64 / 4
     }
 
-    /// Returns the stored size below which a row scan of a stream is short.
-    pub(crate) fn get_large_stream_bytes_min(&self) -> u64 {
-        4 * self.flush_bytes as u64
-    }
-
     /// Returns the free disk space that commits leave for the journal's other events and for compaction.
     pub(crate) fn get_reserved_disk_bytes(&self) -> u64 {
         self.flush_bytes as u64 * 3 / 2

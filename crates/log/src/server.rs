@@ -318,7 +318,7 @@ impl LogServer {
         if self.recovery.is_none() && replica.is_superseded() {
             return Err(LogError::Superseded { server_index: replica.config.server_index });
         }
-        let has_compacted = replica.storage.finish_jobs(replica.consensus.get_log_mut(), now)?;
+        let is_maintenance_due = replica.storage.finish_jobs(replica.consensus.get_log_mut(), now)?;
         if self.is_stopped {
             replica.storage.start_final_write(now);
             return Ok(false);
@@ -361,7 +361,7 @@ impl LogServer {
                 replica.storage.finish_rebuild(log_id);
             }
             replica.storage.scrub_files(replica.consensus.get_log_mut(), is_complete, now)?;
-            if is_tick || has_compacted {
+            if is_tick || is_maintenance_due {
                 replica.storage.start_maintenance(replica.consensus.get_log(), repair.is_copying(), now);
             }
         }
@@ -573,10 +573,7 @@ impl Node for LogServer {
     }
 
     fn is_ready(&self) -> bool {
-        self.failure.is_none()
-            && self.is_in_contact
-            && self.repair.is_complete(&self.replica)
-            && !self.replica.storage.is_awaiting_startup_measurement()
+        self.failure.is_none() && self.is_in_contact && self.repair.is_complete(&self.replica)
     }
 
     fn get_application_version(&self) -> Option<ProtocolVersion> {
@@ -620,7 +617,6 @@ impl Node for LogServer {
             "missing_part_count": storage.parts.get_missing_count(),
             "shard_gap_count": storage.parts.get_gaps().len(),
             "is_out_of_disk_space": self.replica.admission.is_refusing_commits() || self.writers.is_dropping_parts(),
-            "is_awaiting_startup_measurement": storage.is_awaiting_startup_measurement(),
             "data_file_bytes": metrics.data_file_bytes.get(),
         })
     }

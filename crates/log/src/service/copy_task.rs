@@ -121,7 +121,7 @@ impl CopyTask {
         for &stream in &streams {
             let history = storage.get_history(stream, gap.after_index, gap.through_index);
             stored_bytes += history.get_stored_bytes();
-            items.extend(history.snapshot.into_iter().chain(history.part_blocks).map(CopyItem::Block));
+            items.extend(history.list_portable_segments().into_iter().chain(history.part_blocks).map(CopyItem::Block));
             let part_groups = split_parts(&history.memory_parts, config.get_block_bytes());
             items.extend(part_groups.map(|parts| CopyItem::Parts(stream, parts.to_vec())));
             if stored_bytes >= get_image_bytes(replica) {

@@ -117,7 +117,11 @@ impl Repair {
         let Some(first_id) = self.next_id.take() else { return };
         // The writer's own copy of a part is usually just behind its record, so it gets one tick.
         let due_index = self.recent_head_indexes.get(1).copied().unwrap_or(0);
-        let mut ids = replica.storage.parts.list_missing_parts(first_id).take_while(|id| id.record_index <= due_index);
+        let is_due = |id: &PartId| {
+            id.record_index <= due_index
+                && replica.storage.has_space_for_repair(0, id.record_index, replica.get_state())
+        };
+        let mut ids = replica.storage.parts.list_missing_parts(first_id).take_while(is_due);
         let mut requests: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
         for id in ids.by_ref().take(FETCHED_ID_COUNT_MAX) {
             if let Some(link) = choose_peer_link(replica, replica.config.topology.get_shard(id.stream), self.pass_count)
@@ -142,7 +146,12 @@ impl Repair {
     ) {
         self.fetch_links.retain(|other| *other != link || !is_last);
         let parts = parts.into_iter().map(|part| (part.compute_id(), part.changes));
-        let parts: Vec<_> = parts.filter(|(id, _)| replica.storage.parts.is_part_missing(*id)).collect();
+        let mut parts: Vec<_> = parts.filter(|(id, _)| replica.storage.parts.is_part_missing(*id)).collect();
+        let mut byte_count = 0;
+        parts.retain(|(id, changes)| {
+            byte_count += changes.len();
+            replica.storage.has_space_for_repair(byte_count, id.record_index, replica.get_state())
+        });
         if !parts.is_empty() && !replica.storage.is_full() {
             replica.metrics.repaired_parts.inc_by(parts.len() as u64);
             replica.record_event(Event::Parts(parts));

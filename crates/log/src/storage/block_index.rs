@@ -1,46 +1,43 @@
 //! The in-memory index from streams to their live blocks, and the liveness of data files.
 //!
 //! Liveness is not stored: a stream's newest snapshot supersedes its older snapshots and the blocks of parts that end
-//! at or before it, in whatever order the files are added. A snapshot counts only once all of its segments are present.
-//! Until then they are staged: a merge or a copy is adding the others, or they remain from one that was interrupted.
+//! at or before it. A snapshot is either all segments of one merge, or those that a `Manifest` lists, and counts only once
+//! they are all present. Until then they are staged: a merge or a copy is adding the others, or they remain from one that
+//! was interrupted. Every complete snapshot is true, so it does not matter if a start finds one that was already dead.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use livejoin_data::StreamId;
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::data_file::{Block, BlockContent, DataFile};
-use super::row_measurement::MeasuredRows;
-use crate::LogConfig;
-
-/// Bounds the streams whose samples and statistics are kept.
-const LARGE_STREAM_COUNT_MAX: u64 = 16;
+use super::data_file::{Block, BlockContent, BlockLocation, DataFile, SnapshotHeader};
+use super::manifest::SegmentId;
 
 #[derive(Default)]
 pub struct StreamBlocks {
     /// All segments in order, or none.
     pub snapshot: Vec<Block>,
+    /// Present if `snapshot` is the state of an unfinished merge.
+    manifest: Option<Block>,
     pub part_blocks: Vec<Block>,
     /// The stored size of `part_blocks`.
     pub part_bytes: u64,
+    /// The most that a single record has in consecutive `part_blocks`. A merge frees those only together.
+    pub record_bytes_max: u64,
     pub examination: Examination,
-    /// The newest measurement. A restart keeps only that of a large stream.
-    pub measured_rows: MeasuredRows,
 }
 
-/// What the last merge of a stream has measured. Unless the stream is large, it is lost at a restart, after which the first
-/// expired change repeats it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// What the last merge of a stream has measured. It is lost at a restart, after which the first expired change repeats it.
+#[derive(Clone, Copy, Default)]
 pub struct Examination {
     /// The stored size of the expired `part_blocks` in which it has found too little garbage.
     pub dense_bytes: u64,
+    /// The stored size of that garbage.
+    pub garbage_bytes: u64,
     /// More changes than this in expired `part_blocks` may have replaced a third of the rows' bytes.
     pub change_count_max: u64,
-    /// Whether a later merge did not fit on the disk.
-    pub is_out_of_space: bool,
 }
 
 impl StreamBlocks {
@@ -53,9 +50,29 @@ impl StreamBlocks {
         self.part_bytes + count_stored_bytes(&self.snapshot)
     }
 
+    pub fn get_snapshot_header(&self) -> Option<SnapshotHeader> {
+        self.manifest.as_ref().or(self.snapshot.first())?.header.get_snapshot_header()
+    }
+
     /// Returns the last record that the snapshot covers, or 0.
     pub fn get_snapshot_index(&self) -> u64 {
-        self.snapshot.first().map_or(0, |block| block.header.get_record_range().1)
+        self.get_snapshot_header().map_or(0, |header| header.record_index)
+    }
+
+    fn add_part_block(&mut self, block: Block) {
+        let range = block.header.get_record_range();
+        self.part_bytes += block.header.stored_bytes;
+        self.part_blocks.push(block);
+        let record_blocks = self.part_blocks.iter().rev().take_while(|other| other.header.get_record_range() == range);
+        self.record_bytes_max = self.record_bytes_max.max(count_stored_bytes(record_blocks));
+    }
+
+    fn take_part_blocks(&mut self, predicate: impl Fn(&Block) -> bool) -> Vec<Block> {
+        let removed = self.part_blocks.extract_if(.., |block| predicate(block)).collect();
+        self.part_bytes = count_stored_bytes(&self.part_blocks);
+        let records = self.part_blocks.chunk_by(|a, b| a.header.get_record_range() == b.header.get_record_range());
+        self.record_bytes_max = records.map(count_stored_bytes).max().unwrap_or(0);
+        removed
     }
 }
 
@@ -75,23 +92,53 @@ pub struct FileUsage {
 pub struct BlockIndex {
     pub streams: FxHashMap<StreamId, StreamBlocks>,
     pub files: BTreeMap<u64, FileUsage>,
-    /// The segments of incomplete snapshots, by their index.
-    staged_snapshots: BTreeMap<SnapshotKey, BTreeMap<u32, Block>>,
+    staged_segments: BTreeMap<(StreamId, SegmentId), Block>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SnapshotKey {
-    stream: StreamId,
-    record_index: u64,
-    id: u64,
+/// The copies that a relocation has made, by the location of their originals.
+pub type RelocatedBlocks = FxHashMap<BlockLocation, Block>;
+
+struct CompleteSnapshot {
+    header: SnapshotHeader,
+    segment_ids: Vec<SegmentId>,
+    manifest: Option<Block>,
 }
 
-fn list_snapshot_keys(stream: StreamId) -> RangeInclusive<SnapshotKey> {
-    SnapshotKey { stream, record_index: 0, id: 0 }..=SnapshotKey { stream, record_index: u64::MAX, id: u64::MAX }
+impl CompleteSnapshot {
+    fn get_manifest_location(&self) -> Option<BlockLocation> {
+        self.manifest.as_ref().map(Block::get_location)
+    }
+}
+
+fn list_segment_keys(stream: StreamId) -> RangeInclusive<(StreamId, SegmentId)> {
+    (stream, SegmentId::MIN)..=(stream, SegmentId::MAX)
 }
 
 impl BlockIndex {
-    pub fn add_file(&mut self, file: &DataFile) {
+    /// A start must add all files in one call, since a manifest in any of them can keep an older segment alive.
+    pub fn add_files<'a>(&mut self, files: impl IntoIterator<Item = &'a DataFile>) {
+        // The new manifests of each stream that may have a new snapshot.
+        let mut manifests: BTreeMap<StreamId, Vec<Block>> = BTreeMap::new();
+        for file in files {
+            for block in self.register_file(file) {
+                let (stream, (_, through_index)) = (block.header.stream, block.header.get_record_range());
+                let blocks = self.streams.entry(stream).or_default();
+                match block.header.content {
+                    BlockContent::Manifest(_) => manifests.entry(stream).or_default().push(block),
+                    _ if through_index <= blocks.get_snapshot_index() => release_block(&mut self.files, &block),
+                    BlockContent::Parts { .. } => blocks.add_part_block(block),
+                    BlockContent::Snapshot { .. } | BlockContent::SnapshotSegment(_) => {
+                        manifests.entry(stream).or_default();
+                        self.stage_segment(block);
+                    }
+                }
+            }
+        }
+        manifests.into_iter().for_each(|(stream, manifests)| self.install_newest_snapshot(stream, manifests));
+    }
+
+    /// Counts all blocks of `file` as live, and returns them.
+    fn register_file(&mut self, file: &DataFile) -> Vec<Block> {
         let number = Arc::new(file.number);
         let size_bytes = file.get_size_bytes();
         let block_bytes = size_bytes - file.first_block_offset;
@@ -100,8 +147,9 @@ impl BlockIndex {
         streams.dedup();
         let part_headers = file.headers.iter().filter(|header| matches!(header.content, BlockContent::Parts { .. }));
         let unexamined_index = part_headers.map(|header| header.get_record_range().1).max();
+        let blocks = file.list_blocks(&number).collect();
         let usage = FileUsage {
-            number: number.clone(),
+            number,
             block_bytes,
             live_bytes: block_bytes,
             size_bytes,
@@ -110,80 +158,114 @@ impl BlockIndex {
             is_damaged: false,
         };
         self.files.insert(file.number, usage);
-        file.list_blocks(&number).for_each(|block| self.add_block(block));
+        blocks
     }
 
-    fn add_block(&mut self, block: Block) {
-        let (stream, (_, through_index)) = (block.header.stream, block.header.get_record_range());
-        let blocks = self.streams.entry(stream).or_default();
-        if through_index <= blocks.get_snapshot_index() {
-            release_block(&mut self.files, &block);
-        } else if matches!(block.header.content, BlockContent::Parts { .. }) {
-            blocks.part_bytes += block.header.stored_bytes;
-            blocks.part_blocks.push(block);
-        } else if let Some(segments) = self.stage_segment(block) {
-            let previous_bytes = self.streams[&stream].get_stored_bytes();
-            self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
-            let blocks = self.streams.entry(stream).or_default();
-            blocks.snapshot = segments;
-            blocks.examination = Examination::default();
-            let freed_bytes = previous_bytes.saturating_sub(blocks.get_stored_bytes());
-            blocks.measured_rows.subtract_freed_bytes(freed_bytes);
-        }
-    }
-
-    /// Returns all segments of the snapshot if `block` completes it.
-    fn stage_segment(&mut self, block: Block) -> Option<Vec<Block>> {
-        let header = block.header.get_snapshot_header().expect("the block belongs to a snapshot");
-        if header.segment_index == 0 && header.is_last_segment {
-            return Some(vec![block]);
-        }
-        let key = SnapshotKey { stream: block.header.stream, record_index: header.record_index, id: header.id };
-        let segments = self.staged_snapshots.entry(key).or_default();
-        if let Some(duplicate) = segments.insert(header.segment_index, block) {
+    fn stage_segment(&mut self, block: Block) {
+        if let Some(duplicate) = self.staged_segments.insert((block.header.stream, block.get_segment_id()), block) {
             release_block(&mut self.files, &duplicate);
         }
-        let last_header = segments.last_key_value()?.1.header.get_snapshot_header()?;
-        let is_complete = last_header.is_last_segment && segments.len() == last_header.segment_index as usize + 1;
-        if is_complete { Some(self.staged_snapshots.remove(&key)?.into_values().collect()) } else { None }
     }
 
-    /// Removes the blocks of `stream` that match `predicate`, and returns whether there were any. If some segments of
-    /// the snapshot remain, they are staged.
-    pub fn remove_blocks(&mut self, stream: StreamId, predicate: impl Fn(&Block) -> bool) -> bool {
-        let Some(StreamBlocks { snapshot, part_blocks, part_bytes, .. }) = self.streams.get_mut(&stream) else {
-            return false;
-        };
-        let mut removed: Vec<Block> = snapshot.extract_if(.., |block| predicate(block)).collect();
-        let remaining_segments = if removed.is_empty() { Vec::new() } else { std::mem::take(snapshot) };
-        removed.extend(part_blocks.extract_if(.., |block| predicate(block)));
-        *part_bytes = count_stored_bytes(&*part_blocks);
-        for (_, segments) in self.staged_snapshots.range_mut(list_snapshot_keys(stream)) {
-            removed.extend(segments.extract_if(.., |_, block| predicate(block)).map(|(_, block)| block));
+    /// Returns the newest complete snapshot of `stream` that can replace the current one: one of the new `manifests`, or
+    /// the one that a staged last segment ends.
+    fn find_newest_snapshot(&self, stream: StreamId, manifests: &[Block]) -> Option<CompleteSnapshot> {
+        let blocks = &self.streams[&stream];
+        let merge_states = manifests.iter().filter_map(|block| {
+            let BlockContent::Manifest(manifest) = &block.header.content else { return None };
+            let segment_ids = manifest.list_segments().collect();
+            Some(CompleteSnapshot { header: manifest.header, segment_ids, manifest: Some(block.clone()) })
+        });
+        let whole_snapshots = self.staged_segments.range(list_segment_keys(stream)).filter_map(|(&(_, id), block)| {
+            let header = block.header.get_snapshot_header().filter(|header| header.is_last_segment)?;
+            let segment_ids = (0..=id.segment_index).map(|segment_index| SegmentId { segment_index, ..id }).collect();
+            Some(CompleteSnapshot { header, segment_ids, manifest: None })
+        });
+        let current_ids: FxHashSet<_> = blocks.snapshot.iter().map(Block::get_segment_id).collect();
+        let is_present = |id: &SegmentId| current_ids.contains(id) || self.staged_segments.contains_key(&(stream, *id));
+        merge_states
+            .chain(whole_snapshots)
+            .filter(|it| it.header.record_index >= blocks.get_snapshot_index() && it.segment_ids.iter().all(is_present))
+            .max_by_key(|it| (it.header.record_index, it.header.version, it.get_manifest_location()))
+    }
+
+    /// Makes the newest complete snapshot current, and releases all that it supersedes. `manifests` are the new ones.
+    fn install_newest_snapshot(&mut self, stream: StreamId, manifests: Vec<Block>) {
+        let newest = self.find_newest_snapshot(stream, &manifests);
+        let installed_location = newest.as_ref().and_then(CompleteSnapshot::get_manifest_location);
+        let mut dead_blocks = manifests;
+        dead_blocks.retain(|block| Some(block.get_location()) != installed_location);
+        if let Some(CompleteSnapshot { header, segment_ids, manifest }) = newest {
+            let blocks = self.streams.get_mut(&stream).expect("the stream has a block");
+            let mut previous_segments: BTreeMap<_, _> =
+                blocks.snapshot.drain(..).map(|block| (block.get_segment_id(), block)).collect();
+            let take_segment =
+                |id| previous_segments.remove(&id).or_else(|| self.staged_segments.remove(&(stream, id)));
+            blocks.snapshot =
+                segment_ids.into_iter().map(take_segment).collect::<Option<_>>().expect("all segments are present");
+            blocks.examination = Examination::default();
+            dead_blocks
+                .extend(previous_segments.into_values().chain(std::mem::replace(&mut blocks.manifest, manifest)));
+            let is_superseded = |block: &Block| block.header.get_record_range().1 <= header.record_index;
+            dead_blocks.extend(blocks.take_part_blocks(is_superseded));
+            dead_blocks.extend(self.take_staged_segments(stream, is_superseded));
         }
-        removed.iter().for_each(|block| release_block(&mut self.files, block));
-        remaining_segments.into_iter().for_each(|block| self.add_block(block));
-        !removed.is_empty()
+        dead_blocks.iter().for_each(|block| release_block(&mut self.files, block));
     }
 
-    /// Returns whether there were any. Requires that no merge or copy is in progress.
-    pub fn remove_staged_segments(&mut self) -> bool {
-        let blocks = std::mem::take(&mut self.staged_snapshots).into_values().flat_map(BTreeMap::into_values);
-        blocks.inspect(|block| release_block(&mut self.files, block)).count() > 0
+    fn take_staged_segments(&mut self, stream: StreamId, predicate: impl Fn(&Block) -> bool) -> Vec<Block> {
+        let entries = self.staged_segments.extract_if(list_segment_keys(stream), |_, block| predicate(block));
+        entries.map(|(_, block)| block).collect()
+    }
+
+    /// Removes a corrupt block. If it was live, returns the records `(after, through]` whose data the stream now lacks.
+    /// The other segments of its snapshot are staged.
+    pub fn remove_lost_block(&mut self, stream: StreamId, location: BlockLocation) -> Option<(u64, u64)> {
+        let is_lost = |block: &Block| block.get_location() == location;
+        let mut lost_blocks = self.take_staged_segments(stream, is_lost);
+        let blocks = self.streams.get_mut(&stream)?;
+        lost_blocks.extend(blocks.take_part_blocks(is_lost));
+        let mut range = lost_blocks.first().map(|block| block.header.get_record_range());
+        if blocks.snapshot.iter().chain(&blocks.manifest).any(is_lost) {
+            range = Some((0, blocks.get_snapshot_index()));
+            lost_blocks.extend(blocks.snapshot.extract_if(.., |block| is_lost(block)).chain(blocks.manifest.take()));
+            std::mem::take(&mut blocks.snapshot).into_iter().for_each(|block| self.stage_segment(block));
+        }
+        lost_blocks.iter().for_each(|block| release_block(&mut self.files, block));
+        range
+    }
+
+    /// Removes the staged segments whose snapshot id does not match `is_in_progress`, and returns whether there were any.
+    pub fn remove_staged_segments(&mut self, is_in_progress: impl Fn(u64) -> bool) -> bool {
+        let entries = self.staged_segments.extract_if(.., |(_, id), _| !is_in_progress(id.snapshot_id));
+        entries.inspect(|(_, block)| release_block(&mut self.files, block)).count() > 0
     }
 
     pub fn list_live_blocks(&self, file_number: u64) -> impl Iterator<Item = &Block> {
-        let streams = self.files[&file_number].streams.iter().map(|stream| &self.streams[stream]);
-        let blocks = streams.flat_map(|blocks| blocks.snapshot.iter().chain(&blocks.part_blocks));
-        let staged_blocks = self.staged_snapshots.values().flat_map(BTreeMap::values);
-        blocks.chain(staged_blocks).filter(move |block| *block.file_number == file_number)
+        let list_blocks = |stream: &StreamId| {
+            let StreamBlocks { snapshot, manifest, part_blocks, .. } = &self.streams[stream];
+            let staged_blocks = self.staged_segments.range(list_segment_keys(*stream)).map(|(_, block)| block);
+            snapshot.iter().chain(manifest).chain(part_blocks).chain(staged_blocks)
+        };
+        self.files[&file_number].streams.iter().flat_map(list_blocks).filter(move |it| *it.file_number == file_number)
     }
 
-    pub fn remove_blocks_of_file(&mut self, file_number: u64) {
-        let streams = self.files.get(&file_number).map(|usage| usage.streams.clone());
-        for stream in streams.unwrap_or_default() {
-            self.remove_blocks(stream, |block| *block.file_number == file_number);
+    /// Replaces each of `originals` that is still live by its copy in `file`, which has them in the same order.
+    pub fn add_relocated_file(&mut self, file: &DataFile, originals: Vec<BlockLocation>) -> RelocatedBlocks {
+        let copies: RelocatedBlocks = originals.into_iter().zip(self.register_file(file)).collect();
+        let mut live_bytes = 0;
+        for stream in self.files[&file.number].streams.clone() {
+            let StreamBlocks { snapshot, manifest, part_blocks, .. } = self.streams.entry(stream).or_default();
+            let staged_blocks = self.staged_segments.range_mut(list_segment_keys(stream)).map(|(_, block)| block);
+            for block in snapshot.iter_mut().chain(manifest).chain(part_blocks).chain(staged_blocks) {
+                if let Some(copy) = copies.get(&block.get_location()) {
+                    release_block(&mut self.files, &std::mem::replace(block, copy.clone()));
+                    live_bytes += copy.header.stored_bytes;
+                }
+            }
         }
+        self.files.entry(file.number).and_modify(|usage| usage.live_bytes = live_bytes);
+        copies
     }
 
     /// Forgets the files without live blocks, and returns their shared numbers.
@@ -195,13 +277,8 @@ impl BlockIndex {
         self.files.values().map(|usage| usage.size_bytes).sum()
     }
 
-    /// Returns the stored size from which a stream is large.
-    pub fn get_large_stream_bytes(&self, config: &LogConfig) -> u64 {
-        (self.get_size_bytes() / LARGE_STREAM_COUNT_MAX).max(config.get_large_stream_bytes_min())
-    }
-
     pub fn get_staged_bytes(&self) -> u64 {
-        count_stored_bytes(self.staged_snapshots.values().flat_map(BTreeMap::values))
+        count_stored_bytes(self.staged_segments.values())
     }
 
     pub fn get_dead_bytes(&self) -> u64 {

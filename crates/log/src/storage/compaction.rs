@@ -6,49 +6,47 @@
 //! never touches an idle one. A merge that finds little garbage in few blocks, as after a bulk load, writes nothing.
 //! The streams of a dropped table get empty snapshots once the horizon has passed the drop.
 //! A relocation copies the live blocks of the emptiest files once a fifth of all bytes is dead.
-//! At low space both start earlier, and merges leave the space that a relocation needs: see `CompactionReserve`.
+//! As the disk fills, both start earlier (`GarbageLimit`), and merges leave the space that a relocation needs
+//! (`CompactionReserve`). One job runs at a time, and any other may run between two jobs of a merge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use livejoin_data::{StreamId, TableId};
+use livejoin_protocol::versioning::{ProtocolVersion, read_application_version};
 
-use super::Storage;
-use super::block_index::{Examination, FileUsage, StreamBlocks};
-use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
-use super::merge::{Merge, MergeOutput, MergeTarget, build_empty_snapshots};
-use super::reserve::is_merge_due_at_low_space;
-use super::row_measurement::{MeasuredRows, RowMeasurement};
+use super::block_index::{Examination, FileUsage};
+use super::data_file::{Block, BlockLocation, DataFile, DataFileBuilder, JobError};
+use super::garbage::{GarbageLimit, is_merge_due};
+use super::merge::{Merge, MergeJobOptions, MergeOutput, MergeTarget, build_empty_snapshots};
+use super::merge_queue::{SuspendedMerge, get_size_class};
 use super::space::{measure_free_bytes, tolerate_full_disk};
+use super::{MERGE_RETRY_INTERVAL, Storage};
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
 
-/// What a block costs in index memory and reads, expressed in stored bytes.
-const BLOCK_COST_BYTES: u64 = 1024;
 /// Bounds the time for which planning occupies the event loop.
 const EXAMINED_STREAM_COUNT_MAX: usize = 512;
 const RELOCATED_FILE_COUNT_MAX: usize = 4;
+const MANIFEST_CLUSTER_VERSION: ProtocolVersion = 13;
 
 pub enum Compaction {
-    Merge(Box<Merge>),
-    Measure(Box<RowMeasurement>),
+    Merge(SuspendedMerge, MergeJobOptions),
     Clear { streams: Vec<StreamId>, target: MergeTarget },
-    Relocate { blocks: Vec<Block>, file_numbers: Vec<u64> },
+    Relocate(Vec<Block>),
 }
 
 #[derive(Default)]
 pub struct CompactionOutput {
-    pub file: Option<DataFile>,
-    /// The files whose live blocks `file` holds.
-    pub replaced_numbers: Vec<u64>,
+    file: Option<DataFile>,
+    /// If `file` is that of a relocation: the locations of the blocks that it repeats.
+    originals: Option<Vec<BlockLocation>>,
     /// They hold once `file` has been added.
-    pub examinations: Vec<(StreamId, Examination)>,
-    pub measurement: Option<(StreamId, MeasuredRows)>,
-    /// The rest of a merge or measurement that needs another job.
-    pub continuation: Option<Compaction>,
+    examinations: Vec<(StreamId, Examination)>,
+    /// The rest of a merge that needs another job.
+    continuation: Option<SuspendedMerge>,
     /// Whether the compaction was abandoned because its next file did not fit.
-    pub is_out_of_space: bool,
-    /// The streams that an abandoned merge was writing.
-    pub abandoned_streams: Vec<StreamId>,
+    is_out_of_space: bool,
 }
 
 impl Compaction {
@@ -60,21 +58,17 @@ impl Compaction {
         reserved_bytes: u64,
     ) -> Result<CompactionOutput, JobError> {
         let (builder, output) = match self {
-            Self::Merge(mut merge) => {
-                let MergeOutput { builder, examinations } = merge.run_job(file_system)?;
-                let continuation = (!merge.is_complete()).then_some(Self::Merge(merge));
+            Self::Merge(mut suspended, options) => {
+                let MergeOutput { builder, examinations } = suspended.merge.run_job(file_system, options)?;
+                let continuation = (!suspended.merge.is_complete()).then_some(suspended);
                 (builder, CompactionOutput { examinations, continuation, ..CompactionOutput::default() })
             }
-            Self::Measure(mut measurement) => {
-                let result = measurement.run_job(file_system, reserved_bytes)?.map(|rows| (measurement.stream, rows));
-                let continuation = result.is_none().then_some(Self::Measure(measurement));
-                return Ok(CompactionOutput { measurement: result, continuation, ..CompactionOutput::default() });
-            }
             Self::Clear { streams, target } => (build_empty_snapshots(&streams, target), CompactionOutput::default()),
-            Self::Relocate { blocks, file_numbers } => {
+            Self::Relocate(blocks) => {
                 let mut builder = DataFileBuilder::default();
                 blocks.iter().try_for_each(|block| builder.copy_block(file_system, block))?;
-                (builder, CompactionOutput { replaced_numbers: file_numbers, ..CompactionOutput::default() })
+                let originals = Some(blocks.iter().map(Block::get_location).collect());
+                (builder, CompactionOutput { originals, ..CompactionOutput::default() })
             }
         };
         if builder.is_empty() {
@@ -85,16 +79,13 @@ impl Compaction {
         {
             return Ok(CompactionOutput { file: Some(file), ..output });
         }
-        let mut abandoned_streams: Vec<_> = output.examinations.iter().map(|(stream, _)| *stream).collect();
-        if let Some(Self::Merge(merge)) = &output.continuation {
-            abandoned_streams.extend(merge.get_current_stream());
-        }
-        Ok(CompactionOutput { is_out_of_space: true, abandoned_streams, ..CompactionOutput::default() })
+        Ok(CompactionOutput { is_out_of_space: true, ..CompactionOutput::default() })
     }
 }
 
-/// The streams with parts in a file that the horizon has passed.
-pub type MergeCandidates = BTreeSet<StreamId>;
+pub fn may_write_manifests(state: &ReplicatedState) -> bool {
+    state.application.as_deref().and_then(read_application_version) >= Some(MANIFEST_CLUSTER_VERSION)
+}
 
 /// What `WriterRequest::DropTables` has reported since the start.
 #[derive(Default)]
@@ -126,72 +117,68 @@ impl DroppedTables {
 }
 
 impl Storage {
-    /// Measurements and rewrites alternate, since a stream can grow so fast that a measurement is always due.
+    /// Merges go first, since they kill blocks that a relocation would copy, unless the dead bytes are far above their limit.
     pub(super) fn plan_compaction(&mut self, state: &ReplicatedState) -> Option<Compaction> {
+        self.merges.abandon_outdated_merges(&self.blocks);
         if let Some(clearing) = self.plan_clearing(state) {
             return Some(clearing);
         }
-        if self.reserve.unmeasured_stream.is_none() || self.rewrite_job_credit > 0 {
-            let rewrite = self.plan_rewrite(state);
-            let is_awaiting_space = self.is_space_low() && !(self.space.is_measured() && self.dead_files.is_empty());
-            if rewrite.is_some() || is_awaiting_space || self.can_merge(state) {
-                return rewrite;
+        let is_space_low = self.is_space_low();
+        if is_space_low && !self.space.is_measured() {
+            return None;
+        }
+        // After another job of a merge, a relocation might no longer fit.
+        if self.space.free_bytes < self.get_compaction_bytes_min() {
+            // A load may still read the dead files, and then also those that a relocation would replace.
+            if !self.dead_files.is_empty() {
+                return None;
             }
-            self.rewrite_job_credit = 0;
+            return self
+                .plan_relocation(|usage| usage.live_bytes < usage.block_bytes)
+                .or_else(|| self.plan_merge(state));
         }
-        let stream = self.reserve.unmeasured_stream.take()?;
-        let history = self.get_history(stream, 0, state.head.index);
-        let measurement = RowMeasurement::new(history, state.head.version, self.create_scan_context(state));
-        Some(Compaction::Measure(measurement.into()))
-    }
-
-    /// Merges go first, since they kill blocks that a relocation would copy, unless a third of all bytes is dead.
-    fn plan_rewrite(&mut self, state: &ReplicatedState) -> Option<Compaction> {
         let (dead_bytes, size_bytes) = (self.blocks.get_dead_bytes(), self.blocks.get_size_bytes());
-        let is_wasteful = |divisor| dead_bytes > size_bytes / divisor + self.config.get_job_bytes();
-        let (is_urgent, is_due) = (is_wasteful(3), is_wasteful(5));
-        if self.is_space_low() {
-            return self.plan_at_low_space(state);
-        }
-        if !is_urgent && let Some(merge) = self.plan_merge(state) {
-            return Some(merge);
-        }
-        let should_reclaim_space = is_urgent || (is_due && !self.can_merge(state));
-        self.plan_relocation(|usage| should_reclaim_space && is_sparse(usage, 5))
-    }
-
-    /// Merges while a relocation would still fit afterwards, and otherwise relocates any file with dead blocks.
-    fn plan_at_low_space(&mut self, state: &ReplicatedState) -> Option<Compaction> {
-        if !self.space.is_measured() {
-            return None;
-        }
-        let merge_bytes = self.config.get_job_bytes() + self.reserve.stream_bytes;
-        let needed_bytes = merge_bytes + self.reserve.file_bytes + self.get_flush_reserve_bytes();
-        let lacks_merge_space = self.space.free_bytes < needed_bytes;
-        // A load may still read the dead files, and then also those that a relocation would replace.
-        if lacks_merge_space && !self.dead_files.is_empty() {
-            return None;
-        }
-        if lacks_merge_space
-            && let Some(relocation) = self.plan_relocation(|usage| usage.live_bytes < usage.block_bytes)
-        {
+        let (limit, job_bytes) = (self.get_garbage_limit(), self.config.get_job_bytes());
+        let is_urgent = dead_bytes > limit.get_share(2 * size_bytes, 6) + job_bytes;
+        let is_due = is_space_low || dead_bytes > limit.get_share(size_bytes, 5) + job_bytes;
+        let is_sparse =
+            |usage: &FileUsage| usage.block_bytes - usage.live_bytes > limit.get_share(usage.block_bytes, 5);
+        if is_urgent && let Some(relocation) = self.plan_relocation(is_sparse) {
             return Some(relocation);
         }
-        let merge = self.plan_merge(state);
-        let should_reclaim_space = !self.can_merge(state);
-        merge.or_else(|| self.plan_relocation(|usage| should_reclaim_space && is_sparse(usage, 32)))
+        self.plan_merge(state).or_else(|| {
+            let should_reclaim_space = is_due && !self.can_merge(state);
+            self.plan_relocation(|usage| should_reclaim_space && is_sparse(usage))
+        })
+    }
+
+    /// Returns the free space that one job of a merge and then a relocation need.
+    fn get_compaction_bytes_min(&self) -> u64 {
+        self.config.get_job_bytes() + self.reserve.unit_bytes + self.get_flush_reserve_bytes()
+    }
+
+    /// Returns whether `byte_count` bytes of missing parts, up to that of record `record_index`, may be stored now. Commits do
+    /// not wait for a single full disk, so a repair would take the space that compaction needs. But no merge starts while a
+    /// part below the horizon is missing.
+    pub fn has_space_for_repair(&self, byte_count: usize, record_index: u64, state: &ReplicatedState) -> bool {
+        self.space.free_bytes >= self.get_compaction_bytes_min() + 2 * byte_count as u64
+            || (record_index <= state.horizon.index && !self.is_reclaiming_space())
+    }
+
+    fn get_garbage_limit(&self) -> GarbageLimit {
+        GarbageLimit::new(self.blocks.get_size_bytes(), self.get_available_bytes())
     }
 
     /// Returns whether a stream remains to be examined.
-    pub(super) fn can_merge(&self, state: &ReplicatedState) -> bool {
-        !self.merge_candidates.is_empty() && self.parts.are_shards_complete_through(state.horizon.index)
+    fn can_merge(&self, state: &ReplicatedState) -> bool {
+        !self.merges.candidates.is_empty() && self.parts.are_shards_complete_through(state.horizon.index)
     }
 
     fn plan_clearing(&mut self, state: &ReplicatedState) -> Option<Compaction> {
         let dropped_tables = &mut self.dropped_tables;
         if dropped_tables.unexamined_indexes.extract_if(..=state.horizon.index, |_| true).count() > 0 {
             let streams = self.blocks.streams.keys();
-            self.merge_candidates.extend(streams.filter(|stream| dropped_tables.is_expired(stream.table, state)));
+            self.merges.candidates.extend(streams.filter(|stream| dropped_tables.is_expired(stream.table, state)));
         }
         if dropped_tables.due_streams.is_empty() || !self.parts.are_shards_complete_through(state.horizon.index) {
             return None;
@@ -205,22 +192,37 @@ impl Storage {
         MergeTarget { horizon: state.horizon, snapshot_id, segment_bytes: self.config.get_block_bytes() }
     }
 
+    /// Returns the next job of a suspended merge, or the first one of a new merge.
     fn plan_merge(&mut self, state: &ReplicatedState) -> Option<Compaction> {
+        let new_merge = if self.merges.take_turn_of_new_merge() { self.plan_new_merge(state) } else { None };
+        let merge = new_merge.or_else(|| self.merges.resume_merge())?;
+        // The reserve holds the largest file, so a nearly full disk gets small ones.
+        let output_bytes_target = if self.is_space_low() { self.config.get_job_bytes() / 4 } else { u64::MAX };
+        let options = MergeJobOptions { output_bytes_target, may_write_manifest: may_write_manifests(state) };
+        Some(Compaction::Merge(merge, options))
+    }
+
+    fn plan_new_merge(&mut self, state: &ReplicatedState) -> Option<SuspendedMerge> {
         let horizon = state.horizon;
         for usage in self.blocks.files.values_mut() {
             if usage.unexamined_index.take_if(|index| *index <= horizon.index).is_some() {
-                self.merge_candidates.extend(&usage.streams);
+                self.merges.candidates.extend(&usage.streams);
             }
         }
         if !self.can_merge(state) {
             return None;
         }
-        let (mut histories, mut input_bytes) = (Vec::new(), 0);
+        let limit = self.get_garbage_limit();
+        let is_stalled = self.get_available_bytes() == 0 && horizon.version == state.head.version;
+        let (mut histories, mut input_bytes, mut size_class_max) = (Vec::new(), 0, 0);
         for _ in 0..EXAMINED_STREAM_COUNT_MAX {
-            let Some(stream) = self.merge_candidates.pop_first() else { break };
+            let Some(stream) = self.merges.candidates.pop_first() else { break };
             // A merge would drop the rows of a lost block for good.
             let is_intact = self.parts.get_gaps().iter().all(|gap| gap.stream != Some(stream));
             let blocks = &self.blocks.streams[&stream];
+            // A snapshot that was copied from a peer may be ahead of this server's horizon.
+            let is_readable = blocks.get_snapshot_header().is_none_or(|header| header.version <= horizon.version);
+            let size_class = get_size_class(blocks.get_stored_bytes(), &self.config);
             if self.dropped_tables.is_expired(stream.table, state) {
                 if blocks.get_snapshot_index() >= horizon.index {
                     // Only a newer snapshot supersedes this one.
@@ -228,7 +230,12 @@ impl Storage {
                 } else if blocks.has_changes() {
                     self.dropped_tables.due_streams.insert(stream);
                 }
-            } else if is_intact && is_merge_due(blocks, horizon.index, self.is_space_low()) {
+            } else if is_intact
+                && is_readable
+                && !self.merges.defer_conflicting_stream(stream, size_class)
+                && is_merge_due(blocks, horizon.index, limit, is_stalled)
+            {
+                size_class_max = size_class.max(size_class_max);
                 let history = self.get_history(stream, 0, horizon.index);
                 input_bytes += history.get_stored_bytes();
                 histories.push(history);
@@ -241,7 +248,8 @@ impl Storage {
             return None;
         }
         let target = self.create_merge_target(state);
-        Some(Compaction::Merge(Merge::new(histories, self.create_scan_context(state), target).into()))
+        let merge = Merge::new(histories, self.create_scan_context(state), target, limit).into();
+        Some(SuspendedMerge { merge, size_class: size_class_max })
     }
 
     /// Plans the relocation of damaged files, and also of the emptiest ones for which `is_wasteful` holds.
@@ -249,79 +257,47 @@ impl Storage {
         let is_eligible = |usage: &FileUsage| usage.is_damaged || is_wasteful(usage);
         let mut files: Vec<_> = self.blocks.files.iter().filter(|(_, usage)| is_eligible(usage)).collect();
         files.sort_by_key(|(_, usage)| (!usage.is_damaged, usage.live_bytes * 1024 / usage.block_bytes));
-        let (mut blocks, mut file_numbers, mut input_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut blocks, mut file_count, mut input_bytes) = (Vec::new(), 0, 0);
         for (&number, usage) in files {
             if input_bytes + usage.live_bytes + self.get_flush_reserve_bytes() > self.space.free_bytes {
                 continue;
             }
             blocks.extend(self.blocks.list_live_blocks(number).cloned());
-            file_numbers.push(number);
+            file_count += 1;
             input_bytes += usage.live_bytes;
-            if input_bytes >= self.config.get_job_bytes() || file_numbers.len() == RELOCATED_FILE_COUNT_MAX {
+            if input_bytes >= self.config.get_job_bytes() || file_count == RELOCATED_FILE_COUNT_MAX {
                 break;
             }
         }
-        (!file_numbers.is_empty()).then_some(Compaction::Relocate { blocks, file_numbers })
+        (file_count > 0).then_some(Compaction::Relocate(blocks))
     }
-}
 
-/// Returns whether the file's dead bytes exceed its size divided by `divisor`.
-fn is_sparse(usage: &FileUsage, divisor: u64) -> bool {
-    (usage.block_bytes - usage.live_bytes) * divisor > usage.block_bytes
-}
-
-/// Sums over the blocks of one stream. A block of parts is expired if it ends at or below the horizon.
-#[derive(Default)]
-pub(super) struct StreamUsage {
-    total_bytes: u64,
-    put_count: u64,
-    pub snapshot_bytes: u64,
-    pub expired_bytes: u64,
-    expired_block_count: u64,
-    expired_delete_count: u64,
-    pub expired_change_count: u64,
-}
-
-impl StreamUsage {
-    pub fn measure(snapshot: &[Block], part_blocks: &[Block], horizon_index: u64) -> Self {
-        let snapshot_bytes = snapshot.iter().map(|block| block.header.stored_bytes).sum();
-        let mut usage = Self { snapshot_bytes, ..Self::default() };
-        for Block { header, .. } in snapshot.iter().chain(part_blocks) {
-            usage.total_bytes += header.stored_bytes;
-            usage.put_count += u64::from(header.counts.put_count);
-            if matches!(header.content, BlockContent::Parts { last_index, .. } if last_index <= horizon_index) {
-                usage.expired_bytes += header.stored_bytes;
-                usage.expired_block_count += 1;
-                usage.expired_change_count +=
-                    u64::from(header.counts.put_count) + u64::from(header.counts.delete_count);
-                usage.expired_delete_count += u64::from(header.counts.delete_count);
-            }
+    pub(super) fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
+        let CompactionOutput { file, originals, examinations, continuation, is_out_of_space } = output;
+        if is_out_of_space {
+            tracing::warn!(
+                free_bytes = self.space.free_bytes,
+                "postponing a compaction whose output does not fit on the disk"
+            );
+            self.merge_retry_at = Some(now + MERGE_RETRY_INTERVAL);
+            self.has_exceeded_disk = true;
         }
-        usage
+        self.is_reserve_outdated = true;
+        self.metrics.compaction_jobs.inc();
+        self.merges.finish_job(continuation);
+        if let Some(file) = file {
+            self.space.mark_changed();
+            self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
+            match originals {
+                Some(originals) => self.merges.relocate_blocks(&self.blocks.add_relocated_file(&file, originals)),
+                None => self.blocks.add_files([&file]),
+            }
+            self.update_file_list(Some(file.number));
+        }
+        for (stream, examination) in examinations {
+            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination = examination);
+        }
     }
-
-    /// A delete is small, but frees a whole row.
-    fn has_many_deletes(&self) -> bool {
-        self.expired_delete_count > self.put_count / 3
-    }
-
-    pub fn is_compact(&self) -> bool {
-        self.expired_block_count * BLOCK_COST_BYTES < self.total_bytes / 8 && !self.has_many_deletes()
-    }
-}
-
-fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64, is_space_low: bool) -> bool {
-    let usage = StreamUsage::measure(&blocks.snapshot, &blocks.part_blocks, horizon_index);
-    let Examination { dense_bytes, change_count_max, .. } = blocks.examination;
-    let unexamined_bytes = usage.expired_bytes.saturating_sub(dense_bytes);
-    let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
-    let examined_bytes = dense_bytes + usage.snapshot_bytes;
-    // A small change can replace a large row. That matters only if the examined rows are most of the stream.
-    let may_have_shrunk = usage.expired_change_count > change_count_max && examined_bytes > usage.total_bytes / 2;
-    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2
-        || usage.has_many_deletes()
-        || may_have_shrunk
-        || (is_space_low && is_merge_due_at_low_space(blocks, usage.expired_bytes))
 }
 
 #[cfg(test)]

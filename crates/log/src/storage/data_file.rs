@@ -9,7 +9,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::checkpoint::format_file_name;
-use super::frame::{FILE_SEED, HEADER_BYTES, decode_frame, encode_frame, encode_value, parse_header};
+use super::frame::{
+    FILE_SEED, FORMAT_VERSION, HEADER_BYTES, MANIFEST_FORMAT_VERSION, decode_frame, encode_value,
+    encode_versioned_frame, parse_header,
+};
+use super::manifest::{Manifest, SegmentId};
 use crate::{FileSystem, LogError};
 
 pub const DATA_FILE_PREFIX: &str = "data-";
@@ -31,7 +35,7 @@ impl StoredPart {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BlockContent {
     /// A sorted list of `StoredPart`. Blocks of one stream may overlap and repeat parts.
     Parts {
@@ -45,6 +49,8 @@ pub enum BlockContent {
         last_change_position: u64,
     },
     SnapshotSegment(SnapshotHeader),
+    /// The block itself is empty.
+    Manifest(Box<Manifest>),
 }
 
 /// Describes some of a stream's rows, as puts, at the end of record `record_index`. Together, the segments of one
@@ -54,6 +60,8 @@ pub struct SnapshotHeader {
     /// Tells apart snapshots of the same stream and record, which may divide the rows differently.
     pub id: u64,
     pub record_index: u64,
+    /// The oldest version that can be read. If it is above that of the record, the snapshot is the state of an unfinished
+    /// merge, and is exact only together with the parts up to this version.
     pub version: Version,
     pub last_change_position: u64,
     pub segment_index: u32,
@@ -86,7 +94,7 @@ impl ChangeCounts {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockHeader {
     pub stream: StreamId,
     pub content: BlockContent,
@@ -109,6 +117,7 @@ impl BlockHeader {
             BlockContent::Parts { first_index, last_index } => (first_index - 1, last_index),
             BlockContent::Snapshot { record_index, .. } => (0, record_index),
             BlockContent::SnapshotSegment(header) => (0, header.record_index),
+            BlockContent::Manifest(ref manifest) => (0, manifest.header.record_index),
         }
     }
 
@@ -124,6 +133,7 @@ impl BlockHeader {
                 is_last_segment: true,
             }),
             BlockContent::SnapshotSegment(header) => Some(header),
+            BlockContent::Manifest(ref manifest) => Some(manifest.header),
         }
     }
 }
@@ -135,6 +145,9 @@ pub struct Block {
     pub offset: u64,
     pub header: BlockHeader,
 }
+
+/// The number of a block's file, and its offset.
+pub type BlockLocation = (u64, u64);
 
 /// The failure of a job, with the block that it could not read.
 pub struct JobError {
@@ -149,6 +162,16 @@ impl From<LogError> for JobError {
 }
 
 impl Block {
+    pub fn get_location(&self) -> BlockLocation {
+        (*self.file_number, self.offset)
+    }
+
+    /// Requires that the block is a segment.
+    pub fn get_segment_id(&self) -> SegmentId {
+        let header = self.header.get_snapshot_header().expect("the block is a segment");
+        SegmentId { record_index: header.record_index, snapshot_id: header.id, segment_index: header.segment_index }
+    }
+
     /// Returns the verified, still compressed bytes.
     fn read_stored_bytes(&self, file_system: &dyn FileSystem) -> Result<Vec<u8>, JobError> {
         let file_name = format_data_file_name(*self.file_number);
@@ -212,9 +235,9 @@ impl DataFile {
 
     /// `file_number` is the shared copy of `self.number`.
     pub fn list_blocks(&self, file_number: &Arc<u64>) -> impl Iterator<Item = Block> {
-        self.headers.iter().scan(self.first_block_offset, |end_offset, &header| {
+        self.headers.iter().scan(self.first_block_offset, |end_offset, header| {
             let offset = std::mem::replace(end_offset, *end_offset + header.stored_bytes);
-            Some(Block { file_number: file_number.clone(), offset, header })
+            Some(Block { file_number: file_number.clone(), offset, header: header.clone() })
         })
     }
 
@@ -280,19 +303,24 @@ impl DataFileBuilder {
 
     pub fn copy_block(&mut self, file_system: &dyn FileSystem, block: &Block) -> Result<(), JobError> {
         self.blocks.push(block.read_stored_bytes(file_system)?);
-        self.headers.push(block.header);
+        self.headers.push(block.header.clone());
         Ok(())
     }
 
+    fn encode_headers(&self) -> Vec<u8> {
+        let has_manifest = self.headers.iter().any(|header| matches!(header.content, BlockContent::Manifest(_)));
+        encode_versioned_frame(&self.headers, if has_manifest { MANIFEST_FORMAT_VERSION } else { FORMAT_VERSION })
+    }
+
     pub fn write_file(self, file_system: &dyn FileSystem, number: u64) -> Result<DataFile, LogError> {
-        let frame = encode_frame(&self.headers);
+        let frame = self.encode_headers();
         let slices: Vec<&[u8]> = [&frame].into_iter().chain(&self.blocks).map(Vec::as_slice).collect();
         DataFile::write_slices(file_system, number, &slices)
     }
 
     /// Returns the content of the file.
     pub fn build_image(mut self) -> Vec<u8> {
-        self.blocks.insert(0, encode_frame(&self.headers));
+        self.blocks.insert(0, self.encode_headers());
         self.blocks.concat()
     }
 }

@@ -18,6 +18,8 @@ use crate::LogError;
 /// Covers every type that is stored, and the encoding of changes. Only the checkpoints of versions 2 and 3 need a conversion:
 /// the other types have gained enum variants at their ends.
 pub const FORMAT_VERSION: u32 = 4;
+/// Marks a data file with a `Manifest`, so that an older program refuses it instead of taking it for corrupt.
+pub const MANIFEST_FORMAT_VERSION: u32 = 5;
 pub const FILE_SEED: u64 = 0;
 pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = *b"LJLG";
@@ -29,19 +31,27 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_frame(value: &impl Serialize) -> Vec<u8> {
+    encode_versioned_frame(value, FORMAT_VERSION)
+}
+
+pub fn encode_versioned_frame(value: &impl Serialize, format_version: u32) -> Vec<u8> {
     let mut frame = Vec::new();
-    encode_frame_into(value, FILE_SEED, &mut frame);
+    fill_frame(value, format_version, FILE_SEED, &mut frame);
     frame
 }
 
 /// Replaces the contents of `frame`.
 pub fn encode_frame_into(value: &impl Serialize, seed: u64, frame: &mut Vec<u8>) {
+    fill_frame(value, FORMAT_VERSION, seed, frame);
+}
+
+fn fill_frame(value: &impl Serialize, format_version: u32, seed: u64, frame: &mut Vec<u8>) {
     frame.clear();
     frame.resize(HEADER_BYTES, 0);
     append_value(value, frame);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&MAGIC);
-    header[4..8].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
+    header[4..8].copy_from_slice(&format_version.to_le_bytes());
     header[8..16].copy_from_slice(&(payload.len() as u64).to_le_bytes());
     header[16..24].copy_from_slice(&xxh3_64(payload).to_le_bytes());
     let header_checksum = xxh3_64_with_seed(&header[..24], seed);
@@ -76,9 +86,9 @@ pub fn decode_frame<T: DeserializeOwned>(
 ) -> Result<(T, usize), LogError> {
     let build_error = || LogError::Corrupt { file_name: file_name.to_owned(), offset: offset as u64 };
     let header = parse_header(&bytes[offset..], seed).ok_or_else(build_error)?;
-    if !(format_2::FORMAT_VERSION..=FORMAT_VERSION).contains(&header.format_version) {
-        let file_name = file_name.to_owned();
-        return Err(LogError::UnsupportedFormat { file_name, actual: header.format_version, expected: FORMAT_VERSION });
+    if !(format_2::FORMAT_VERSION..=MANIFEST_FORMAT_VERSION).contains(&header.format_version) {
+        let (file_name, expected) = (file_name.to_owned(), MANIFEST_FORMAT_VERSION);
+        return Err(LogError::UnsupportedFormat { file_name, actual: header.format_version, expected });
     }
     let payload = bytes[offset..].get(HEADER_BYTES..header.frame_bytes);
     let payload = payload.filter(|payload| xxh3_64(payload) == header.payload_checksum).ok_or_else(build_error)?;
@@ -125,6 +135,6 @@ mod tests {
         let header_checksum = xxh3_64(&frame[..24]);
         frame[24..32].copy_from_slice(&header_checksum.to_le_bytes());
         let message = decode_frame::<String>("checkpoint", &frame, 0, FILE_SEED).unwrap_err().to_string();
-        assert_eq!(message, "checkpoint has format version 9, but this program reads versions up to 4");
+        assert_eq!(message, "checkpoint has format version 9, but this program reads versions up to 5");
     }
 }

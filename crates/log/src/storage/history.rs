@@ -4,7 +4,7 @@ use livejoin_data::{Change, ChangeReader, StreamId};
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::record::{Part, PartId};
 
-use super::data_file::{Block, JobError, SnapshotHeader, StoredPart};
+use super::data_file::{Block, BlockContent, JobError, SnapshotHeader, StoredPart};
 use super::parts::find_part;
 use crate::FileSystem;
 
@@ -12,6 +12,8 @@ use crate::FileSystem;
 #[derive(Clone)]
 pub struct StreamHistory {
     pub stream: StreamId,
+    /// Describes all of `snapshot`, whose segments may be from several merges.
+    pub snapshot_header: Option<SnapshotHeader>,
     /// All segments, or none.
     pub snapshot: Vec<Block>,
     pub part_blocks: Vec<Block>,
@@ -20,6 +22,10 @@ pub struct StreamHistory {
 }
 
 impl StreamHistory {
+    pub fn new(stream: StreamId) -> Self {
+        Self { stream, snapshot_header: None, snapshot: Vec::new(), part_blocks: Vec::new(), memory_parts: Vec::new() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.snapshot.is_empty() && self.part_blocks.is_empty() && self.memory_parts.is_empty()
     }
@@ -31,12 +37,40 @@ impl StreamHistory {
     }
 
     pub fn get_snapshot_header(&self) -> Option<SnapshotHeader> {
-        self.snapshot.first()?.header.get_snapshot_header()
+        self.snapshot_header
+    }
+
+    /// Returns the segments with the headers of one ordinary snapshot, so that a peer needs no manifest.
+    pub fn list_portable_segments(&self) -> Vec<Block> {
+        let mut segments = self.snapshot.clone();
+        let Some(header) = self.snapshot_header else { return segments };
+        for (segment_index, segment) in (0..).zip(&mut segments) {
+            let is_last_segment = segment_index as usize + 1 == self.snapshot.len();
+            segment.header.content =
+                BlockContent::SnapshotSegment(SnapshotHeader { segment_index, is_last_segment, ..header });
+        }
+        segments
+    }
+
+    pub fn list_blocks(&mut self) -> impl Iterator<Item = &mut Block> {
+        self.snapshot.iter_mut().chain(&mut self.part_blocks)
+    }
+
+    /// Returns the record before the first one of any part source.
+    pub fn get_index_before_parts(&self) -> Option<u64> {
+        let block_indexes = self.part_blocks.iter().map(|block| block.header.get_record_range().0);
+        block_indexes.chain(self.memory_parts.first().map(|part| part.record_index - 1)).min()
+    }
+
+    pub fn remove_first_part_sources(&mut self, source_count: usize) {
+        let block_count = source_count.min(self.part_blocks.len());
+        self.part_blocks.drain(..block_count);
+        self.memory_parts.drain(..source_count - block_count);
     }
 
     /// Returns the last record that the snapshot covers, or 0.
     pub fn get_snapshot_index(&self) -> u64 {
-        self.snapshot.first().map_or(0, |block| block.header.get_record_range().1)
+        self.snapshot_header.map_or(0, |header| header.record_index)
     }
 
     /// A source is a block, or one part in memory. Sources may overlap and repeat parts.
@@ -107,9 +141,5 @@ impl StreamHistory {
 /// Returns how many bytes the encoding of `position` takes beyond that of 0, which the rows of a snapshot have. They compress
 /// well, and are no reason for a merge.
 pub fn count_position_bytes(position: u64) -> usize {
-    count_varint_bytes(position) - count_varint_bytes(0)
-}
-
-pub fn count_varint_bytes(value: u64) -> usize {
-    (value | 1).ilog2() as usize / 7 + 1
+    (position | 1).ilog2() as usize / 7
 }

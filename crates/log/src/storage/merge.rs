@@ -1,15 +1,17 @@
-//! Writes the new snapshots of some streams, in steps that each produce one file of bounded size.
+//! Writes the new snapshots of some streams, in jobs that each produce one file of bounded size. A job that leaves a stream
+//! unfinished ends with a `Manifest`, which kills the input that has been read.
 
 use std::collections::VecDeque;
 
 use livejoin_data::{Change, StreamId, append_change};
 use livejoin_protocol::record::RecordPoint;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block_index::Examination;
-use super::compaction::StreamUsage;
-use super::data_file::{BlockContent, ChangeCounts, DataFileBuilder, JobError, SnapshotHeader};
+use super::block_index::{Examination, RelocatedBlocks};
+use super::data_file::{Block, BlockContent, ChangeCounts, DataFileBuilder, JobError, SnapshotHeader};
+use super::garbage::{GarbageLimit, RowTotals, StreamUsage};
 use super::history::StreamHistory;
-use super::row_measurement::RowTotals;
+use super::manifest::{Manifest, SegmentId};
 use super::row_sizes::RowSizes;
 use super::scans::{RowScan, ScanContext, ScanStep};
 use crate::FileSystem;
@@ -21,7 +23,8 @@ pub struct Merge {
     histories: VecDeque<StreamHistory>,
     current: Option<StreamMerge>,
     context: ScanContext,
-    target: MergeTarget,
+    pub target: MergeTarget,
+    garbage_limit: GarbageLimit,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +35,13 @@ pub struct MergeTarget {
     pub segment_bytes: usize,
 }
 
+#[derive(Clone, Copy)]
+pub struct MergeJobOptions {
+    /// No step starts once the job has this much output.
+    pub output_bytes_target: u64,
+    pub may_write_manifest: bool,
+}
+
 #[derive(Default)]
 pub struct MergeOutput {
     pub builder: DataFileBuilder,
@@ -40,7 +50,6 @@ pub struct MergeOutput {
 }
 
 struct StreamMerge {
-    stream: StreamId,
     scan: RowScan,
     usage: StreamUsage,
     /// Present during a first pass, which decides whether to write the rows.
@@ -50,6 +59,26 @@ struct StreamMerge {
     /// Full segments wait here until the end of the step, when the scan's `last_change_position` can be read.
     segments: Vec<Segment>,
     written_segment_count: u32,
+    /// At the last manifest, or at the start.
+    committed_progress: Progress,
+    manifest_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Progress {
+    unread_segment_count: usize,
+    /// All parts up to this record have been read. It is below the horizon, so the finished snapshot supersedes every manifest.
+    record_index: u64,
+}
+
+impl Progress {
+    fn measure(unread: &StreamHistory, horizon: RecordPoint) -> Self {
+        let record_index = unread.get_index_before_parts().unwrap_or(u64::MAX).min(horizon.index - 1);
+        Self {
+            unread_segment_count: unread.snapshot.len(),
+            record_index: record_index.max(unread.get_snapshot_index()),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -59,50 +88,82 @@ struct Segment {
 }
 
 impl Merge {
-    pub fn new(histories: Vec<StreamHistory>, context: ScanContext, target: MergeTarget) -> Self {
-        Self { histories: histories.into(), current: None, context, target }
+    pub fn new(
+        histories: Vec<StreamHistory>,
+        context: ScanContext,
+        target: MergeTarget,
+        garbage_limit: GarbageLimit,
+    ) -> Self {
+        Self { histories: histories.into(), current: None, context, target, garbage_limit }
     }
 
     pub fn is_complete(&self) -> bool {
         self.current.is_none() && self.histories.is_empty()
     }
 
-    /// Returns the stream that the last job has left unfinished.
-    pub fn get_current_stream(&self) -> Option<StreamId> {
-        self.current.as_ref().map(|merge| merge.stream)
+    /// Lists the input that remains to be read.
+    pub fn list_histories(&mut self) -> impl Iterator<Item = &mut StreamHistory> {
+        self.current.iter_mut().map(|merge| &mut merge.scan.history).chain(&mut self.histories)
     }
 
-    pub fn run_job(&mut self, file_system: &dyn FileSystem) -> Result<MergeOutput, JobError> {
+    pub fn list_blocks(&mut self) -> impl Iterator<Item = &mut Block> {
+        self.list_histories().flat_map(StreamHistory::list_blocks)
+    }
+
+    /// Makes the merge read the copies, so that it keeps no replaced file.
+    pub fn relocate_blocks(&mut self, copies: &RelocatedBlocks) {
+        for block in self.list_blocks() {
+            if let Some(copy) = copies.get(&block.get_location()) {
+                block.clone_from(copy);
+            }
+        }
+    }
+
+    pub fn run_job(&mut self, file_system: &dyn FileSystem, options: MergeJobOptions) -> Result<MergeOutput, JobError> {
         let mut output = MergeOutput::default();
         for _ in 0..JOB_STEP_COUNT {
+            if output.builder.get_block_bytes() >= options.output_bytes_target {
+                break;
+            }
             let mut step = self.context.start_step(file_system);
             while !step.is_exhausted() {
                 let mut merge = match self.current.take() {
                     Some(merge) => merge,
                     None => match self.histories.pop_front() {
-                        Some(history) => StreamMerge::new(history, self.target.horizon, &step)?,
+                        Some(history) => StreamMerge::new(history, self.target.horizon, self.garbage_limit, &step)?,
                         None => return Ok(output),
                     },
                 };
-                let is_complete = merge.run_step(&mut step, self.target, &mut output)?;
+                let is_complete = merge.run_step(&mut step, self.target, self.garbage_limit, &mut output)?;
                 self.current = (!is_complete).then_some(merge);
             }
+        }
+        if let Some(merge) = self.current.as_mut().filter(|it| options.may_write_manifest && it.first_pass.is_none()) {
+            merge.commit_progress(self.target, &mut output.builder);
         }
         Ok(output)
     }
 }
 
 impl StreamMerge {
-    fn new(history: StreamHistory, horizon: RecordPoint, step: &ScanStep<'_>) -> Result<Self, JobError> {
+    fn new(
+        mut history: StreamHistory,
+        horizon: RecordPoint,
+        garbage_limit: GarbageLimit,
+        step: &ScanStep<'_>,
+    ) -> Result<Self, JobError> {
         let usage = StreamUsage::measure(&history.snapshot, &history.part_blocks, horizon.index);
+        history.part_blocks.sort_by_key(|block| block.header.get_record_range());
+        let scan = RowScan::new(history, horizon.version, step)?;
         Ok(Self {
-            stream: history.stream,
-            scan: RowScan::new(history, horizon.version, step)?,
-            first_pass: usage.is_compact().then(RowTotals::default),
+            committed_progress: Progress::measure(&scan.history, horizon),
+            scan,
+            first_pass: usage.is_compact(garbage_limit).then(RowTotals::default),
             row_sizes: RowSizes::default(),
             usage,
             segments: vec![Segment::default()],
             written_segment_count: 0,
+            manifest_count: 0,
         })
     }
 
@@ -111,19 +172,23 @@ impl StreamMerge {
         &mut self,
         step: &mut ScanStep<'_>,
         target: MergeTarget,
+        garbage_limit: GarbageLimit,
         output: &mut MergeOutput,
     ) -> Result<bool, JobError> {
+        let stream = self.scan.history.stream;
         if let Some(totals) = &mut self.first_pass {
             totals.add_rows(&mut self.scan, step)?;
             if !self.scan.is_complete() {
                 return Ok(false);
             }
-            if !totals.has_garbage(&self.scan, self.usage.snapshot_bytes + self.usage.expired_bytes) {
+            let input_bytes = self.usage.snapshot_bytes + self.usage.expired_bytes;
+            let garbage_bytes = totals.count_garbage_bytes(&self.scan, input_bytes);
+            if !garbage_limit.is_worth_rewriting(garbage_bytes, input_bytes) {
                 let change_count_max =
                     self.usage.expired_change_count + count_tolerated_changes(&totals.uncompressed_sizes);
                 let examination =
-                    Examination { dense_bytes: self.usage.expired_bytes, change_count_max, is_out_of_space: false };
-                output.examinations.push((self.stream, examination));
+                    Examination { dense_bytes: self.usage.expired_bytes, garbage_bytes, change_count_max };
+                output.examinations.push((stream, examination));
                 return Ok(true);
             }
             self.first_pass = None;
@@ -133,32 +198,56 @@ impl StreamMerge {
             .visit_rows(step, |row| self.row_sizes.add_row(add_row(&mut self.segments, row, target.segment_bytes)))?;
         self.write_segments(target, &mut output.builder);
         if self.scan.is_complete() {
-            let examination = Examination {
-                dense_bytes: 0,
-                change_count_max: count_tolerated_changes(&self.row_sizes),
-                is_out_of_space: false,
-            };
-            output.examinations.push((self.stream, examination));
+            let change_count_max = count_tolerated_changes(&self.row_sizes);
+            output.examinations.push((stream, Examination { change_count_max, ..Examination::default() }));
         }
         Ok(self.scan.is_complete())
     }
 
+    fn build_header(&self, target: MergeTarget) -> SnapshotHeader {
+        SnapshotHeader {
+            id: target.snapshot_id,
+            record_index: target.horizon.index,
+            version: target.horizon.version,
+            last_change_position: self.scan.last_change_position,
+            segment_index: 0,
+            is_last_segment: false,
+        }
+    }
+
     /// Keeps the last segment open until the scan is complete.
     fn write_segments(&mut self, target: MergeTarget, builder: &mut DataFileBuilder) {
-        let last_index = self.segments.len() - 1;
+        let (first_header, last_index) = (self.build_header(target), self.segments.len() - 1);
         let closed_count = last_index + usize::from(self.scan.is_complete());
         for (index, Segment { rows, counts }) in self.segments.drain(..closed_count).enumerate() {
-            let header = SnapshotHeader {
-                id: target.snapshot_id,
-                record_index: target.horizon.index,
-                version: target.horizon.version,
-                last_change_position: self.scan.last_change_position,
-                segment_index: self.written_segment_count,
-                is_last_segment: index == last_index,
-            };
-            builder.add_block(self.stream, BlockContent::SnapshotSegment(header), counts, &rows);
+            let (segment_index, is_last_segment) = (self.written_segment_count, index == last_index);
+            let header = SnapshotHeader { segment_index, is_last_segment, ..first_header };
+            builder.add_block(self.scan.history.stream, BlockContent::SnapshotSegment(header), counts, &rows);
             self.written_segment_count += 1;
         }
+    }
+
+    /// Writes the open segment and a manifest, unless that would supersede no more than the last one.
+    fn commit_progress(&mut self, target: MergeTarget, builder: &mut DataFileBuilder) {
+        self.scan.release_emitted_sources();
+        let progress = Progress::measure(&self.scan.history, target.horizon);
+        if std::mem::replace(&mut self.committed_progress, progress) == progress {
+            return;
+        }
+        // A snapshot has at least one segment.
+        if self.written_segment_count == 0 || !self.segments[0].rows.is_empty() {
+            self.segments.push(Segment::default());
+            self.write_segments(target, builder);
+        }
+        self.manifest_count += 1;
+        let id = xxh3_64_with_seed(&self.manifest_count.to_le_bytes(), target.snapshot_id);
+        let header = SnapshotHeader { id, record_index: progress.record_index, ..self.build_header(target) };
+        let first_id =
+            SegmentId { record_index: target.horizon.index, snapshot_id: target.snapshot_id, segment_index: 0 };
+        let written_ids = (0..self.written_segment_count).map(|offset| first_id.add_offset(offset));
+        let unread = &self.scan.history;
+        let manifest = Manifest::new(header, written_ids.chain(unread.snapshot.iter().map(Block::get_segment_id)));
+        builder.add_block(unread.stream, BlockContent::Manifest(manifest.into()), ChangeCounts::default(), &[]);
     }
 }
 
@@ -213,7 +302,8 @@ mod tests {
         let context = ScanContext { timelines: Default::default(), scratch, step_bytes: 1 << 20 };
         let horizon = RecordPoint { index: 1, version: Version::new(1, horizon_position), hash: 0 };
         let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };
-        Merge::new(vec![history], context, target).run_job(disk).ok().unwrap()
+        let options = MergeJobOptions { output_bytes_target: u64::MAX, may_write_manifest: true };
+        Merge::new(vec![history], context, target, GarbageLimit::new(0, 1 << 30)).run_job(disk, options).ok().unwrap()
     }
 
     #[test]
@@ -227,7 +317,7 @@ mod tests {
             let (disk, mut builder) = (MemoryDisk::default(), DataFileBuilder::default());
             (0..copy_count).for_each(|_| builder.add_parts(stream, &parts));
             let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
-            let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
+            let history = StreamHistory { part_blocks, ..StreamHistory::new(stream) };
             assert_eq!(run_merge_job(&disk, history, 1).builder.is_empty(), copy_count == 1);
         }
     }
@@ -245,7 +335,7 @@ mod tests {
         let part = StoredPart { record_index: 1, ordinal: 0, timeline: 1, checksum: 0, changes: changes.into() };
         builder.add_parts(stream, &[part]);
         let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
-        let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
+        let history = StreamHistory { part_blocks, ..StreamHistory::new(stream) };
         assert!(run_merge_job(&disk, history, POSITION).builder.is_empty());
     }
 }

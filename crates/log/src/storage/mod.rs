@@ -10,26 +10,26 @@ mod data_file;
 mod format_2;
 mod format_3;
 mod frame;
+mod garbage;
 mod history;
 mod identity;
 mod journal;
 mod key_index;
-mod key_sample;
+mod manifest;
 mod merge;
-mod optional_file;
+#[cfg(test)]
+mod merge_model_tests;
+mod merge_queue;
 mod parts;
 mod quarantine;
 mod record_file;
 mod replay;
 mod reserve;
-mod row_measurement;
 mod row_sizes;
-mod sampling;
 mod scans;
 mod scratch;
 mod scrubber;
 mod space;
-mod stream_statistics;
 mod watermark;
 
 use std::sync::Arc;
@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 
 use block_index::BlockIndex;
 use checkpoint::{Checkpoint, Flush};
-use compaction::{Compaction, CompactionOutput, DroppedTables, MergeCandidates};
+use compaction::{Compaction, CompactionOutput, DroppedTables, may_write_manifests};
 use data_file::format_data_file_name;
 pub use data_file::{Block, DataFile, DataFileBuilder, JobError, StoredPart, is_image_intact, split_parts};
 pub use frame::encode_value;
@@ -48,16 +48,15 @@ pub use journal::{Event, RetentionProgress, Sequence};
 use livejoin_data::StreamId;
 use livejoin_protocol::record::{LogId, PartId, REPLICA_COUNT};
 use livejoin_protocol::replication::{Gap, VoterProcess, VoterRegistry};
+use merge_queue::MergeQueue;
 pub use parts::{PartStore, get_first_id_after};
 use quarantine::{Quarantine, release_quarantined_files};
 pub use replay::{open_for_rebuild, open_storage};
-use reserve::CompactionReserve;
-use sampling::Sampler;
+use reserve::{CompactionReserve, estimate_whole_merge_bytes};
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
 use scrubber::{Damage, Scrubber};
 use space::{DiskSpace, measure_free_bytes};
-use stream_statistics::StatisticsFile;
 
 use crate::consensus::{CleanStop, RecordLog, ReplicatedState, decode_inline_parts};
 use crate::disk::JobHandle;
@@ -101,20 +100,16 @@ pub struct Storage {
     /// Present while `is_flush_behind` holds.
     flush_behind_since: Option<Instant>,
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
-    /// The jobs that due merges and relocations may run before the next `RowMeasurement`: as many as measurements have taken.
-    rewrite_job_credit: u64,
-    merge_candidates: MergeCandidates,
+    merges: MergeQueue,
     pub dropped_tables: DroppedTables,
     /// When to examine all streams again, because space is low or a merge ran out of it.
     merge_retry_at: Option<Instant>,
     space: DiskSpace,
     reserve: CompactionReserve,
-    sampler: Sampler,
-    statistics_file: StatisticsFile,
     /// Whether `blocks` has changed since `reserve` was measured.
     is_reserve_outdated: bool,
-    /// Whether `CompactionReserve::needs_first_measurement` has held ever since the start.
-    is_startup_measurement_pending: bool,
+    /// Whether a compaction has not fitted. Commits then no longer wait for the space of a whole stream, which may never come.
+    has_exceeded_disk: bool,
     /// The head when the memtable was first seen with parts after the last flush.
     first_unflushed_index: Option<u64>,
     /// The size of the parts of a flush in progress.
@@ -182,13 +177,13 @@ impl Storage {
         metrics: &LogMetrics,
         journal: Journal,
         parts: PartStore,
-        mut blocks: BlockIndex,
+        blocks: BlockIndex,
         next_file_number: u64,
     ) -> Result<Self, LogError> {
+        let reserve = CompactionReserve::measure(&blocks, 0);
         let mut space = DiskSpace::default();
         space.free_bytes = measure_free_bytes(disk.get_file_system())?;
-        let statistics_file = StatisticsFile::restore_statistics(disk.get_file_system(), &mut blocks)?;
-        let mut storage = Self {
+        Ok(Self {
             disk,
             config: config.clone(),
             metrics: metrics.clone(),
@@ -211,26 +206,20 @@ impl Storage {
             flush: None,
             flush_behind_since: None,
             compaction: None,
-            rewrite_job_credit: 0,
-            merge_candidates: MergeCandidates::new(),
+            merges: MergeQueue::default(),
             dropped_tables: Default::default(),
             merge_retry_at: None,
             space,
-            reserve: CompactionReserve::default(),
-            sampler: Sampler::default(),
-            statistics_file,
+            reserve,
             is_reserve_outdated: true,
-            is_startup_measurement_pending: true,
+            has_exceeded_disk: false,
             first_unflushed_index: None,
             flushing_bytes: 0,
             dead_files: Vec::new(),
             dead_files_held_since: None,
             scrubber: Scrubber::default(),
             new_damage: Vec::new(),
-        };
-        // Readiness depends on the reserve, and can precede the first `start_maintenance`.
-        storage.update_reserve();
-        Ok(storage)
+        })
     }
 
     /// Applies `event` and queues it for the journal.
@@ -295,21 +284,15 @@ impl Storage {
     }
 
     /// Skips the measurement while the free space exceeds any possible reserve.
-    fn update_reserve(&mut self) {
+    fn update_reserve(&mut self, state: &ReplicatedState) {
         if self.space.free_bytes / 2 > self.blocks.get_size_bytes() + self.config.buffered_bytes_max as u64 {
             self.reserve = CompactionReserve::default();
             self.is_reserve_outdated = true;
         } else if std::mem::take(&mut self.is_reserve_outdated) {
-            let large_stream_bytes = self.blocks.get_large_stream_bytes(&self.config);
-            self.reserve = CompactionReserve::measure(&self.blocks, self.space.free_bytes, large_stream_bytes);
+            let needs_whole_stream = !may_write_manifests(state) && !self.has_exceeded_disk;
+            let whole_stream_bytes = if needs_whole_stream { estimate_whole_merge_bytes(&self.blocks) } else { 0 };
+            self.reserve = CompactionReserve::measure(&self.blocks, whole_stream_bytes);
         }
-        self.is_startup_measurement_pending &= self.reserve.needs_first_measurement;
-    }
-
-    /// Returns whether commits lack space until the streams found at the start are measured. A restart of a second server
-    /// would then leave no write quorum with space.
-    pub fn is_awaiting_startup_measurement(&self) -> bool {
-        self.is_startup_measurement_pending && self.is_space_low()
     }
 
     /// Returns whether `byte_count` bytes of parts fit into the journal and a data file. Some space must remain available,
@@ -319,10 +302,11 @@ impl Storage {
     }
 
     /// Returns whether a compaction or the removal of a file is in progress, which may increase `get_available_bytes`.
-    /// Excludes the startup measurement: like the downtime before it, it must not delay a write quorum that has space.
     pub fn is_reclaiming_space(&self) -> bool {
-        !self.is_startup_measurement_pending
-            && (self.compaction.is_some() || !self.dead_files.is_empty() || !self.space.is_measured())
+        self.compaction.is_some()
+            || self.merges.has_suspended_merge()
+            || !self.dead_files.is_empty()
+            || !self.space.is_measured()
     }
 
     /// Returns whether the reads that hold data files must be aborted, since compaction frees no space until they end.
@@ -352,10 +336,10 @@ impl Storage {
 
     /// Returns what is stored of the records `(after_index, through_index]` of `stream`, and possibly of others.
     pub fn get_history(&self, stream: StreamId, after_index: u64, through_index: u64) -> StreamHistory {
-        let mut history =
-            StreamHistory { stream, snapshot: Vec::new(), part_blocks: Vec::new(), memory_parts: Vec::new() };
+        let mut history = StreamHistory::new(stream);
         if let Some(blocks) = self.blocks.streams.get(&stream) {
             if blocks.get_snapshot_index() > after_index {
+                history.snapshot_header = blocks.get_snapshot_header();
                 history.snapshot.clone_from(&blocks.snapshot);
             }
             let overlapping_blocks = blocks.part_blocks.iter().filter(|block| {
@@ -401,13 +385,14 @@ impl Storage {
     }
 
     pub fn add_data_file(&mut self, file: &DataFile) {
-        self.blocks.add_file(file);
+        self.blocks.add_files([file]);
         self.update_file_list(Some(file.number));
     }
 
     fn update_file_list(&mut self, added: Option<u64>) {
         self.is_reserve_outdated = true;
         let dead_files = self.blocks.take_dead_files();
+        self.merges.has_new_dead_file |= !dead_files.is_empty();
         if added.is_some() || !dead_files.is_empty() {
             let removed = dead_files.iter().map(|number| **number).collect();
             self.journal.append_event(Event::FilesChanged { added, removed });
@@ -427,10 +412,9 @@ impl Storage {
     }
 
     fn discard_block(&mut self, log: &mut RecordLog, block: &Block) {
-        let (stream, location) = (block.header.stream, (*block.file_number, block.offset));
+        let (stream, location) = (block.header.stream, block.get_location());
         self.blocks.files.entry(location.0).and_modify(|usage| usage.is_damaged = true);
-        if self.blocks.remove_blocks(stream, |other| (*other.file_number, other.offset) == location) {
-            let (after_index, through_index) = block.header.get_record_range();
+        if let Some((after_index, through_index)) = self.blocks.remove_lost_block(stream, location) {
             let shard = self.config.topology.get_shard(stream);
             let stream = Some(stream).filter(|_| self.parts.get_gaps().len() < GAP_COUNT_MAX);
             let gap = Gap { shard, stream, after_index, through_index };
@@ -499,72 +483,32 @@ impl Storage {
         }
     }
 
-    /// Takes the results of completed jobs. Returns whether a compaction was among them.
+    /// Takes the results of completed jobs. Returns whether `start_maintenance` may have been waiting for one of them.
     pub fn finish_jobs(&mut self, log: &mut RecordLog, now: Instant) -> Result<bool, LogError> {
         self.quarantine.finish_renaming()?;
-        self.space.finish_probe()?;
-        self.space.free_bytes = self.journal.finish_write(now, &self.metrics)?.unwrap_or(self.space.free_bytes);
+        let has_measured_space = self.space.finish_probe()?;
+        let free_bytes = self.journal.finish_write(now, &self.metrics)?;
+        self.space.free_bytes = free_bytes.unwrap_or(self.space.free_bytes);
+        let may_remove_file = free_bytes.is_some() && !self.dead_files.is_empty() && self.is_space_low();
         if let Some(file) = JobHandle::take_result(&mut self.flush).transpose()? {
             self.metrics.flushed_bytes.inc_by(file.get_size_bytes());
             self.parts.mark_frozen_flushed();
             self.flushing_bytes = 0;
-            self.blocks.add_file(&file);
+            self.blocks.add_files([&file]);
             self.update_file_list(None);
         }
         if self.merge_retry_at.take_if(|time| *time <= now).is_some() {
-            self.merge_candidates.extend(self.blocks.streams.keys());
+            self.merges.candidates.extend(self.blocks.streams.keys());
         } else if self.is_space_low() {
             self.merge_retry_at.get_or_insert(now + MERGE_RETRY_INTERVAL);
         }
         self.flush_behind_since = self.is_flush_behind().then(|| self.flush_behind_since.unwrap_or(now));
-        self.finish_sampling_job(log)?;
         match JobHandle::take_result(&mut self.compaction) {
             Some(Ok(output)) => self.apply_compaction(output, now),
             Some(Err(failure)) => self.handle_job_error(log, failure)?,
-            None => return Ok(false),
+            None => return Ok(has_measured_space || may_remove_file),
         }
         Ok(true)
-    }
-
-    fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
-        let CompactionOutput {
-            file,
-            replaced_numbers,
-            examinations,
-            measurement,
-            continuation,
-            is_out_of_space,
-            abandoned_streams,
-        } = output;
-        if is_out_of_space {
-            tracing::warn!(
-                free_bytes = self.space.free_bytes,
-                "postponing a compaction whose output does not fit on the disk"
-            );
-            self.merge_retry_at = Some(now + MERGE_RETRY_INTERVAL);
-        }
-        for stream in abandoned_streams {
-            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination.is_out_of_space = true);
-        }
-        self.is_reserve_outdated = true;
-        self.space.mark_changed();
-        self.metrics.compaction_jobs.inc();
-        replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
-        if let Some(file) = file {
-            self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
-            self.add_data_file(&file);
-        }
-        for (stream, examination) in examinations {
-            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination = examination);
-            self.note_statistics_change(stream);
-        }
-        if let Some((stream, rows)) = measurement {
-            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.measured_rows = rows);
-            self.note_statistics_change(stream);
-        }
-        if let Some(compaction) = continuation {
-            self.start_compaction(compaction);
-        }
     }
 
     /// Starts the journal write and the flush that are due.
@@ -660,7 +604,10 @@ impl Storage {
     /// `is_copying` says whether a peer is sending blocks, which may complete a staged snapshot.
     pub fn start_maintenance(&mut self, log: &RecordLog, is_copying: bool, now: Instant) {
         self.scratch_spaces.remove_unused_spaces(&*self.disk);
-        if self.compaction.is_none() && !is_copying && self.blocks.remove_staged_segments() {
+        if self.compaction.is_none()
+            && !is_copying
+            && self.blocks.remove_staged_segments(|snapshot_id| self.merges.is_writing_snapshot(snapshot_id))
+        {
             self.update_file_list(None);
         }
         let durable_sequence = self.journal.durable_sequence;
@@ -677,9 +624,7 @@ impl Storage {
                 }
             });
         }
-        self.update_reserve();
-        self.start_sampling(log.get_state());
-        self.store_statistics();
+        self.update_reserve(log.get_state());
         let is_held =
             self.get_available_bytes() == 0 && self.dead_files.iter().any(|(_, it)| Arc::strong_count(it) > 1);
         self.dead_files_held_since = is_held.then(|| self.dead_files_held_since.unwrap_or(now));
@@ -691,10 +636,6 @@ impl Storage {
     }
 
     fn start_compaction(&mut self, compaction: Compaction) {
-        self.rewrite_job_credit = match compaction {
-            Compaction::Measure(_) => self.rewrite_job_credit + 1,
-            _ => self.rewrite_job_credit.saturating_sub(1),
-        };
         let file_number = self.allocate_file_number();
         let reserved_bytes = self.get_flush_reserve_bytes();
         let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number, reserved_bytes);

@@ -297,17 +297,18 @@ impl Replay<'_> {
 
     /// Returns the index, and the numbers of the files that are missing or corrupt.
     fn read_data_files(&self) -> Result<(BlockIndex, Vec<u64>), LogError> {
-        let (mut blocks, mut lost_numbers) = (BlockIndex::default(), Vec::new());
-        // Newest first, so that superseded blocks never enter the index.
-        for &number in self.data_file_numbers.iter().rev() {
+        let (mut files, mut lost_numbers) = (Vec::new(), Vec::new());
+        for &number in &self.data_file_numbers {
             match DataFile::read(self.file_system, number) {
-                Ok(file) => blocks.add_file(&file),
+                Ok(file) => files.push(file),
                 Err(error) => {
                     self.tolerate_data_loss(error)?;
                     lost_numbers.push(number);
                 }
             }
         }
+        let mut blocks = BlockIndex::default();
+        blocks.add_files(&files);
         Ok((blocks, lost_numbers))
     }
 

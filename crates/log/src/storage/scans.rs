@@ -76,7 +76,7 @@ enum Phase {
 }
 
 pub struct RowScan {
-    history: StreamHistory,
+    pub history: StreamHistory,
     as_of: Version,
     keys: KeyIndex,
     phase: Phase,
@@ -119,6 +119,18 @@ impl RowScan {
     /// Makes a complete scan emit its rows again.
     pub fn restart_rows(&mut self) {
         self.enter_phase(Phase::EmitSnapshot, self.part_change_count);
+    }
+
+    /// Removes the sources whose rows have all been emitted from `history`, which rules out `restart_rows`.
+    pub fn release_emitted_sources(&mut self) {
+        match self.phase {
+            Phase::EmitSnapshot => _ = self.history.snapshot.drain(..std::mem::take(&mut self.source_index)),
+            Phase::EmitParts => {
+                self.history.snapshot.clear();
+                self.history.remove_first_part_sources(std::mem::take(&mut self.source_index));
+            }
+            Phase::IndexParts | Phase::IndexSnapshot | Phase::ResolveKeys | Phase::Complete => {}
+        }
     }
 
     /// Calls `visit_row` with a put for each further row, until the scan is complete or `step` is exhausted.
@@ -322,7 +334,8 @@ mod tests {
         let mut snapshot: Vec<_> = builder.write_file(disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
         let part_blocks = snapshot.split_off(1);
         let rows = rows.into_iter().filter_map(|(key, row)| Some((key, row?))).collect();
-        (StreamHistory { stream, snapshot, part_blocks, memory_parts: Vec::new() }, rows)
+        let snapshot_header = snapshot[0].header.get_snapshot_header();
+        (StreamHistory { snapshot_header, snapshot, part_blocks, ..StreamHistory::new(stream) }, rows)
     }
 
     /// Checks a scan whose disk has `get_spare_bytes()` beyond the data file in each step. Returns its `input_bytes`.

@@ -53,12 +53,11 @@ impl DiskSpace {
         !self.has_changed
     }
 
-    pub fn finish_probe(&mut self) -> Result<(), LogError> {
-        if let Some(free_bytes) = JobHandle::take_result(&mut self.probe).transpose()? {
-            self.free_bytes = free_bytes;
-            self.has_changed = self.next_probe_at.is_none();
-        }
-        Ok(())
+    /// Returns whether a probe has just measured the effect of a change.
+    pub fn finish_probe(&mut self) -> Result<bool, LogError> {
+        let Some(free_bytes) = JobHandle::take_result(&mut self.probe).transpose()? else { return Ok(false) };
+        self.free_bytes = free_bytes;
+        Ok(std::mem::replace(&mut self.has_changed, self.next_probe_at.is_none()))
     }
 
     /// Removes the spare journal file and the record files up to `trimmed_entry_index`, and measures again,

@@ -125,18 +125,26 @@ fn run_schedule_with_config(seed: u64, server_count: usize, adjust_config: impl 
         adjust_config(config);
     });
     cluster.writers.iter_mut().for_each(|writer| writer.is_replacing_leaders = seed.is_multiple_of(2));
+    inject_random_faults(&mut cluster, |_| {});
+    cluster.model.get_head().hash
+}
+
+/// Calls `observe_cluster` at the end of each group of faults.
+fn inject_random_faults(cluster: &mut Cluster, mut observe_cluster: impl FnMut(&Cluster)) {
+    let server_count = cluster.hosts.len();
     let mut old_disks = vec![MemoryDisk::default(); server_count];
     for _ in 0..12 {
         if server_count > 1 && cluster.network.random.random_ratio(1, 3) {
-            inject_disk_loss(&mut cluster, &old_disks);
+            inject_disk_loss(cluster, &old_disks);
         }
         for _ in 0..cluster.network.random.random_range(0..4) {
-            inject_transient_fault(&mut cluster);
+            inject_transient_fault(cluster);
             let duration_ms_max = if cluster.network.random.random() { 100 } else { 2500 };
             let duration_ms = cluster.network.random.random_range(0..duration_ms_max);
             cluster.run_for(duration_ms);
         }
-        end_faults(&mut cluster);
+        observe_cluster(cluster);
+        end_faults(cluster);
         let (server, duration_ms) =
             (cluster.network.random.random_range(0..server_count), cluster.network.random.random_range(0..1500));
         cluster.run_for(duration_ms);
@@ -144,7 +152,6 @@ fn run_schedule_with_config(seed: u64, server_count: usize, adjust_config: impl 
     }
     cluster.verify_convergence();
     cluster.wait_for_quarantine_removal();
-    cluster.model.get_head().hash
 }
 
 #[test]
@@ -166,6 +173,38 @@ fn survive_random_faults_with_five_servers() {
 fn survive_random_faults_with_a_low_target_of_missing_parts() {
     for (seed, server_count) in get_seeds().flat_map(|seed| [(seed, 3), (seed, 5)]) {
         run_schedule_with_config(seed, server_count, |config| config.missing_part_count_target = 8 << (seed % 4));
+    }
+}
+
+/// Returns how often the faults met a data file with a manifest. Each merge of a busy stream takes many jobs.
+fn run_schedule_with_long_merges(seed: u64, cluster_version: u8) -> usize {
+    const MANIFEST_FORMAT_VERSION: u8 = 5;
+    println!("seed {seed}");
+    let mut cluster = Cluster::start_with_config(seed, [3, 1, 3, 5][seed as usize % 4], |config| {
+        config.scrub_interval = Duration::from_secs([1, 3600][seed as usize / 4 % 2]);
+        config.flush_bytes = 2000 + config.flush_bytes / 8;
+    });
+    cluster.model.cluster_version = Some(cluster_version);
+    cluster.model.row_bytes_min = 400;
+    cluster.readers.iter_mut().for_each(|reader| reader.has_load_limit = true);
+    let mut file_count = 0;
+    inject_random_faults(&mut cluster, |cluster| {
+        let files = (0..cluster.hosts.len()).flat_map(|index| cluster.read_files(index, "data-").into_values());
+        file_count += files.filter(|bytes| bytes.get(4) == Some(&MANIFEST_FORMAT_VERSION)).count();
+    });
+    file_count
+}
+
+#[test]
+fn survive_random_faults_during_long_merges() {
+    let file_count: usize = get_seeds().map(|seed| run_schedule_with_long_merges(seed, 13)).sum();
+    assert!(file_count >= get_seeds().count(), "file_count={file_count}");
+}
+
+#[test]
+fn write_no_manifest_before_the_upgrade_is_finalized() {
+    for seed in get_seeds().step_by(3) {
+        assert_eq!(run_schedule_with_long_merges(seed, 12), 0);
     }
 }
 

@@ -149,7 +149,7 @@ fn refuse_a_checkpoint_of_a_newer_format_version() {
     let mut cluster = start_loaded_cluster(1, 3);
     cluster.crash_server(0);
     let mut header = cluster.hosts[0].disk.read_file("checkpoint", 0, 24).unwrap();
-    header[4] += 1;
+    header[4] += 2;
     header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
     cluster.hosts[0].disk.write_range("checkpoint", 0, &header).unwrap();
     let expected_files = cluster.read_files(0, "");

@@ -41,6 +41,8 @@ pub struct Model {
     pub queued_applications: Vec<Bytes>,
     /// The size of the smallest generated row.
     pub row_bytes_min: usize,
+    /// Replaces the first application, whose first byte is above every real cluster version.
+    pub cluster_version: Option<u8>,
 }
 
 impl Model {
@@ -100,7 +102,7 @@ impl Model {
             commits.retain(|commit| commit.position <= fork.position);
             RecordBody::Fork
         } else if previous.index == 0 {
-            RecordBody::Deploy("application".into())
+            RecordBody::Deploy(self.cluster_version.map_or("application".into(), |version| vec![version].into()))
         } else if let Some(application) = self.queued_applications.pop() {
             version.position += 1;
             RecordBody::Deploy(application)

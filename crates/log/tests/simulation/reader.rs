@@ -36,6 +36,8 @@ pub struct Reader {
     requests: BTreeMap<u64, Request>,
     request_count: u64,
     pub is_generating: bool,
+    /// Whether it starts a random load only while no other one is running.
+    pub has_load_limit: bool,
     /// A stream that it does not load.
     pub excluded_stream: Option<StreamId>,
     pub feed_starts: Vec<FeedStart>,
@@ -62,6 +64,7 @@ impl Reader {
             requests: BTreeMap::new(),
             request_count: 0,
             is_generating: true,
+            has_load_limit: false,
             excluded_stream: None,
             feed_starts: Vec::new(),
             load_outcomes: Vec::new(),
@@ -163,6 +166,7 @@ impl Reader {
         };
         match choice {
             _ if head_index == 0 || !self.is_generating => {}
+            0 | 2 if self.has_load_limit && self.requests.values().any(|it| matches!(it, Request::Load { .. })) => {}
             0 => self.load_streams(
                 endpoint,
                 model,
