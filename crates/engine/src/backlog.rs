@@ -15,6 +15,7 @@ use livejoin_progress::{Frontier, Frontiers, Version};
 use livejoin_reader::LogReader;
 
 use crate::deferred_records::{DeferredRecord, DeferredRecords, DeferredStream};
+use crate::lagging::scale_budget;
 use crate::record_parts::PartReader;
 
 /// A record is sliced if it has more than this many bytes per row of a slice.
@@ -184,9 +185,9 @@ impl Backlog {
         }
     }
 
-    /// Applies about one slice, of the next inputs. After an error, that input's records are discarded.
+    /// Applies about one slice, or several if many inputs wait. After an error, that input's records are discarded.
     pub fn apply_slice(&mut self, dataflow: &mut Dataflow) -> Result<(), (InputId, DataflowError)> {
-        let mut fuel = self.slice_rows_max;
+        let mut fuel = scale_budget(self.slice_rows_max, self.ready_inputs.len());
         while fuel > 0
             && let Some(input) = self.ready_inputs.pop_front()
         {

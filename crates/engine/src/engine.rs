@@ -24,6 +24,7 @@ use crate::bases::{Bases, StorageConfig};
 use crate::fetches::{FetchContext, Fetches, refuse_fetch};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
+use crate::lagging::{LaggingFrontiers, scale_budget};
 use crate::lifecycle::{Lifecycle, LifecycleSample};
 use crate::liveness::Liveness;
 use crate::load::{LagSample, LoadLevel, LoadMeter};
@@ -437,7 +438,8 @@ impl Engine {
             .as_ref()
             .map_or(history_bytes_max, |it| it.limit_history_bytes(&replica.dataflow, history_bytes_max));
         replica.advance_standbys(committed, history_bytes_max, now);
-        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT, environment.get_time());
+        let row_count = scale_budget(STEP_ROW_COUNT, replica.dataflow.get_active_instance_count());
+        let has_plan_work = replica.step(reader, gateways, row_count, environment.get_time());
         let has_fetch_work = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -472,8 +474,9 @@ impl Engine {
         if availability.update_report(replica, reader, &self.config.memory_pool, now) {
             gateways.invalidate_availability_reports();
         }
-        published.advance(now, reader.get_committed_frontier(), replica.list_lagging_frontiers(reader));
-        let exceptions = replica.list_exceptions(reader, published.frontier);
+        let lagging = LaggingFrontiers::new(replica, reader);
+        published.advance(now, reader.get_committed_frontier(), lagging.iter_frontiers());
+        let exceptions = lagging.list_exceptions(&replica.dataflow, published.frontier);
         if exceptions != published.exceptions {
             published.exceptions = exceptions;
             gateways.request_batches();

@@ -19,6 +19,7 @@ mod frontier;
 mod frontier_demand;
 mod gateways;
 mod input_manager;
+mod lagging;
 mod lifecycle;
 mod liveness;
 mod load;

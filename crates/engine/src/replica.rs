@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_data::{Change, ChangeReader, InputId, PartitionId, Schema, Table, merge_changes};
-use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, ViewEvent, ViewId};
-use livejoin_progress::{Frontier, Version};
+use livejoin_dataflow::{Dataflow, DataflowError, ViewEvent, ViewId};
+use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
-use livejoin_protocol::view::{EndCause, FrontierException};
+use livejoin_protocol::view::EndCause;
 use livejoin_reader::{HeldRows, InvalidationCause, LogReader};
 use livejoin_sql::Application;
 use livejoin_store::BaseVersion;
@@ -470,49 +470,6 @@ impl EngineReplica {
         });
         metrics.moved_tenants.inc_by(dataflow.get_tenant_move_count() - move_count);
         has_work
-    }
-
-    /// Returns the inputs that wait for a part or have a backlog, with their frontiers. An input may appear twice.
-    fn list_lagging_inputs<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = (InputId, Frontier)> + 'a {
-        reader
-            .get_stalled_inputs()
-            .map(|stalled| (stalled.input, stalled.frontier))
-            .chain(self.backlog.iter_frontiers())
-    }
-
-    pub fn list_pending_plans<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = PendingPlan> + 'a {
-        self.dataflow.list_pending_plans(&self.backlog.get_applied_frontiers(reader)).collect::<Vec<_>>().into_iter()
-    }
-
-    /// Returns every frontier below the committed one: of lagging inputs, and of plans with unprocessed records.
-    pub fn list_lagging_frontiers<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = Frontier> + 'a {
-        let plans = self.list_pending_plans(reader).map(|pending| Frontier::after(pending.complete_version));
-        self.list_lagging_inputs(reader).map(|(_, frontier)| frontier).chain(plans)
-    }
-
-    /// Returns the plans whose frontier is below `frontier`.
-    pub fn list_exceptions(&self, reader: &LogReader, frontier: Frontier) -> Vec<FrontierException> {
-        let mut exceptions = Vec::new();
-        for (input, input_frontier) in self.list_lagging_inputs(reader).filter(|lagging| lagging.1 < frontier) {
-            // Every partition's plan of a query reads a replicated table, so one entry per query covers them.
-            let is_confined = matches!(input, InputId::Stream(_));
-            exceptions.extend(self.dataflow.list_readers(input).into_iter().map(|plan| FrontierException {
-                query_fingerprint: plan.fingerprint,
-                partition: is_confined.then_some(plan.partition),
-                lane: None,
-                frontier: input_frontier,
-            }));
-        }
-        let plans = self.list_pending_plans(reader).map(|pending| FrontierException {
-            query_fingerprint: pending.plan.fingerprint,
-            partition: Some(pending.plan.partition),
-            lane: Some(pending.lane),
-            frontier: Frontier::after(pending.complete_version),
-        });
-        exceptions.extend(plans.filter(|exception| exception.frontier < frontier));
-        exceptions.sort_by_key(|it| (it.query_fingerprint, it.partition, it.lane, it.frontier));
-        exceptions.dedup_by_key(|it| (it.query_fingerprint, it.partition, it.lane));
-        exceptions
     }
 
     /// Returns a version that was committed at least `OVERDUE_DURATION` ago.

@@ -237,11 +237,6 @@ impl History {
         self.get_bytes_from(0)
     }
 
-    /// Returns the bytes that the records above `version` retain.
-    pub fn get_bytes_after(&self, version: Version) -> usize {
-        self.get_bytes_from(self.count_records_through(version))
-    }
-
     /// Returns the updates that `compact` would discard.
     pub fn find_compacted_updates(&self, version: Version) -> Range<Cursor> {
         let first_kept = self.records.iter().find(|record| record.id.version > version);

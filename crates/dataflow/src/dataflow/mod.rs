@@ -48,8 +48,6 @@ pub struct PendingPlan {
     pub lane: Lane,
     /// Every delta at or below this version has been emitted.
     pub complete_version: Version,
-    /// The history of its inputs above `complete_version`, which it shares with other instances.
-    pub pending_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -349,13 +347,7 @@ impl Dataflow {
         let instances = self.scheduler.iter_active().map(|instance| &self.instances[instance as usize]);
         instances.filter(|instance| instance.is_pending()).filter_map(move |instance| {
             let complete_version = instance.get_complete_version(frontiers)?;
-            let pending_bytes = instance.iter_histories(&self.resources).map(|it| it.get_bytes_after(complete_version));
-            Some(PendingPlan {
-                plan: instance.plan,
-                lane: instance.lane,
-                complete_version,
-                pending_bytes: pending_bytes.sum(),
-            })
+            Some(PendingPlan { plan: instance.plan, lane: instance.lane, complete_version })
         })
     }
 

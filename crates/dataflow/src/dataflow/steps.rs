@@ -67,8 +67,8 @@ impl Dataflow {
         self.inputs.free_discarded_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL));
         self.discarded_circuits.pop_if(|circuit| circuit.free_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL)));
         self.scheduler.poll_blocked(frontiers);
-        // One turn is reserved, so that woken instances cannot starve the others.
-        let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
+        // Woken instances cannot starve the others, which get at least one turn, and half as much fuel.
+        let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM).max(fuel / 2) } else { 0 };
         let standby_fuel_max = fuel.div_ceil(STANDBY_FUEL_DIVISOR).min(self.standby_fuel_max);
         let mut has_paused_work = self.run_woken_instances(Class::Served, frontiers, &mut fuel, start_read, sink);
         let mut standby_fuel = standby_fuel_max.min(fuel);

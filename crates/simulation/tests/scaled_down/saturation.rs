@@ -144,6 +144,26 @@ fn recover_within_10_s_of_a_rewind_and_a_crash_of_a_busy_engine() {
     assert!(delay <= DELIVERY_DELAY_MAX, "TIME10: an overload outlasts its cause: {delay:?}");
 }
 
+#[test]
+fn drain_the_backlog_of_a_rewind_although_more_than_a_slice_arrives_per_poll() {
+    // A poll takes 20 ms on average, so its slice of 16 rows gives 800 per second. Each engine serves half of the rows.
+    const ROWS_PER_SECOND: i64 = 3000;
+    let mut scenario = Scenario::start(false);
+    let config = &mut scenario.simulation.cluster.config;
+    (config.engine_row_duration, config.busy_duration_max) = (Duration::ZERO, Duration::from_millis(40));
+    let Version { timeline, position } = scenario.simulation.history.get_head().point.version;
+    scenario.run_load(ROWS_PER_SECOND, SECOND / 2);
+    let engines = scenario.simulation.cluster.list_nodes(Role::Engine);
+    let Simulation { writers, cluster, .. } = &mut scenario.simulation;
+    // The records of the pause arrive together with the rewind, and are queued behind it.
+    cluster.hosts[engines.clone()].iter_mut().for_each(|host| host.is_paused = true);
+    writers.send_control_request(cluster, || Request::Rewind { timeline, position });
+    scenario.run_load(ROWS_PER_SECOND, SECOND / 2);
+    scenario.simulation.cluster.hosts[engines].iter_mut().for_each(|host| host.is_paused = false);
+    let delay = scenario.measure_slowest_delivery(ROWS_PER_SECOND, 6 * SECOND);
+    assert!(delay <= DELIVERY_DELAY_MAX, "TIME10: the backlog of a rewind does not drain: {delay:?}");
+}
+
 /// Opens ten views of 100 stored rows per second for 8 s, and returns the further time until all have a result.
 fn measure_surge_of_new_views(has_standbys: bool) -> Duration {
     const VIEW_COUNT: i64 = 80;
