@@ -12,7 +12,7 @@ skipped as before, since a PostgreSQL source reads the same file only for its ta
 
 **Still open.** For Supabase's three roles, a file that neither creates the role nor mentions a privilege permits the relations of `public` and `storage`, as hand-written schemas expect
 (`refuse_a_table_without_a_grant_to_a_role_that_has_a_name_of_supabase`). Any other role or schema needs its grants. The log stores the result of reading
-the file and not the file, so the fix applies from the next deploy.
+the file and not the file, so the fix applies from the next deploy (`refuse_a_stored_unrestricted_query_of_a_table_whose_policies_are_replaced`).
 
 **Test.** `schema_files.rs` in `differential`, which also reads `pg_dump`'s output.
 

@@ -628,7 +628,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
 | T603 and T604 | **partly fixed** | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |
 | T801 | fixed | [the fix of PG11 made healthy tabs `stale`](T801-large-catalog-is-stale.md) |
-| T1001 | **open** | [a lane with half of its views closed frees little before a refusal](T1001-half-empty-lane.md) |
+| T1001 | fixed | [a lane with half of its views closed frees little before a refusal](T1001-half-empty-lane.md) |
 | T1002 | fixed | [a rebuild overfilled the pool, and open views ended](T1002-rebuild-overfills-the-pool.md) |
 | T901 | **partly fixed** | [the fixes of T401 and T402 refuse safe schema files](T901-safe-schema-files-are-refused.md) |
 | T902 | **partly fixed** | [further safe guards and queries are refused](T902-further-safe-guards-are-refused.md) |

@@ -10,7 +10,7 @@ engine has to fetch each part by its id.
 **Fix.** Records and parts share one window of 16 MiB. A congested feed waits, and then sends each record with its parts, as far as those are still in the server's memory.
 [Standby partitions](../standby-partitions.md) take no time while the engine is behind.
 
-**Remaining.** Applying the backlog of served partitions costs as much as before, and the surge was not measured again. That cost is CPU time, which no deterministic test
-can show: the simulation charges a fixed time per row. A shard's source that does not carry the feed still skips parts. Neither has an expected failure.
+**Remaining.** Applying the backlog of served partitions costs as much as before, and the surge was not measured again. The expected failure
+`catch_up_within_the_duration_of_a_surge_at_three_times_the_capacity` shows it at the simulation's fixed time per row. A shard's source that does not carry the feed still skips parts.
 
 **Test.** `fetch_no_single_parts_after_a_surge_of_commits` in `crates/simulation`, which was an expected failure.

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use super::Dataflow;
 use crate::collections::Slot;
 use crate::instance::Instance;
+use crate::tuple::RowChange;
 use crate::{Tenant, ViewId};
 
 /// The estimated size of the index entries and operator state for one row.
@@ -97,7 +98,7 @@ impl Dataflow {
     }
 
     /// Rebuilds each lane whose operators leave a quarter of their capacity unused, and at least `unused_bytes_min`. A lane with
-    /// unfinished views waits for them. A rebuild cannot pause, so the copies of the lanes' results must fit into `free_bytes`.
+    /// unfinished views waits for them. A rebuild cannot pause, so the copies of each lane's largest result must fit into `free_bytes`.
     /// Visits every lane.
     pub fn request_rebuilds(&mut self, unused_bytes_min: usize, mut free_bytes: usize) {
         self.rebuilt_instances.clear();
@@ -111,8 +112,10 @@ impl Dataflow {
                 let is_requested = instance.circuit.has_garbage() && instance.circuit.is_large()
                     || unused_bytes >= unused_bytes_min && instance.circuit.is_sparse(true);
                 let results = instance.views.iter_views().filter_map(|(view, ..)| self.find_result(view));
+                let result_bytes =
+                    results.map(|(_, it)| it.get_value_bytes() + it.get_row_count() * size_of::<RowChange>());
                 let remaining_bytes = is_requested
-                    .then(|| REBUILD_RESULT_COPY_COUNT * results.map(|(_, it)| it.get_value_bytes()).sum::<usize>())
+                    .then(|| REBUILD_RESULT_COPY_COUNT * result_bytes.max().unwrap_or(0))
                     .and_then(|copy_bytes| free_bytes.checked_sub(copy_bytes));
                 free_bytes = remaining_bytes.unwrap_or(free_bytes);
                 self.instances[slot].usage.rebuilt_row_count = remaining_bytes.map(|_| row_count);
@@ -129,6 +132,11 @@ impl Dataflow {
         let rebuilds = self.iter_rebuilt_instances().filter(|(instance, _)| instance.is_rebuilding());
         let row_counts = rebuilds.map(|(it, count)| count.saturating_sub(it.circuit.bindings.get_total_row_count()));
         row_counts.sum::<usize>() * OPERATOR_ROW_BYTES
+    }
+
+    #[cfg(test)]
+    pub(crate) fn count_output_changes(&mut self) -> usize {
+        self.instances.iter_mut().map(|(_, instance)| instance.circuit.get_output().len()).sum()
     }
 
     /// Yields each instance with its `Usage::rebuilt_row_count`.

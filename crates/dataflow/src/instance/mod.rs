@@ -21,7 +21,7 @@ use livejoin_progress::{Frontiers, Version};
 use self::commit_steps::{report_emptied_views, select_next_commit};
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
-use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts};
+use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts, start_rebuild_batch};
 use self::standby::CatchUp;
 use self::usage::Usage;
 use self::views::Views;
@@ -85,6 +85,8 @@ pub(crate) struct Instance {
     costs: CostModel,
     /// The next binding whose state the running skip discards, until it has discarded all.
     next_restarted_binding: Option<Slot>,
+    /// The next binding that the running rebuild evaluates.
+    next_rebuilt_binding: Option<Slot>,
     /// While a record is fed by commits: the length of the output before the running commit.
     commit_output_start: Option<usize>,
 }
@@ -103,6 +105,7 @@ impl Instance {
             writer: ResultWriter::default(),
             costs: CostModel::default(),
             next_restarted_binding: None,
+            next_rebuilt_binding: None,
             commit_output_start: None,
         }
     }
@@ -333,6 +336,7 @@ impl Instance {
             if task.kind == TaskKind::Rebuild {
                 self.usage.hydration_work_max = 0;
                 target.circuit.replace_operators(runner.resources);
+                self.next_rebuilt_binding = Some(0);
                 if !target.circuit.require_time(runner.resources) {
                     return Err(Outcome::AwaitingRows);
                 }
@@ -360,13 +364,20 @@ impl Instance {
             }
             advance_circuit(target, runner, &mut self.costs, false)?;
         }
-        if !self.writer.write_results(target, runner) {
-            return Err(Outcome::OutOfFuel);
+        loop {
+            if !self.writer.write_results(target, runner) {
+                return Err(Outcome::OutOfFuel);
+            }
+            if !self.next_rebuilt_binding.as_mut().is_some_and(|binding| start_rebuild_batch(binding, target)) {
+                break;
+            }
+            advance_circuit(target, runner, &mut self.costs, false)?;
         }
         let hydrated_count =
             self.views.finish_hydration(|view| (runner.sink)(view, ViewEvent::Hydrated { version: task.version }));
         self.circuit.release_queues(runner.resources);
         if task.kind == TaskKind::Rebuild {
+            self.next_rebuilt_binding = None;
             self.circuit.reset_peak_row_count();
             self.usage.rebuilt_row_count = None;
         }

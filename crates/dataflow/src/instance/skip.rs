@@ -20,6 +20,7 @@ use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, copy_tuple};
+use crate::view::BYTES_PER_WORK;
 
 /// Reporting a gap to this many views costs about as much as one record.
 const VIEWS_PER_COMBINED_UPDATE: usize = 4;
@@ -153,13 +154,15 @@ impl Instance {
 }
 
 /// Discards the operator state of the views from `next_binding` on, and outputs the retraction of their results. After the
-/// last one it starts their evaluation, and returns true. No binding of the previous version is left by then.
+/// last one it starts their evaluation, and returns true. No binding of the previous version is left by then. A rebuild leaves
+/// the retractions and the evaluation to `start_rebuild_batch`.
 pub(super) fn restart_views(
     next_binding: &mut Slot,
-    ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>,
+    ResultTarget { task, circuit, views }: &mut ResultTarget<'_>,
     resources: &mut Resources,
     fuel: &mut usize,
 ) -> bool {
+    let is_skip = task.kind == TaskKind::Skip;
     while *next_binding < views.get_binding_end() {
         if *fuel == 0 {
             return false;
@@ -169,12 +172,37 @@ pub(super) fn restart_views(
         let Some(view) = views.get_view(binding).filter(|view| view.state != ViewState::Queued) else { continue };
         let work = 1 + circuit.bindings.get_row_count(ROOT_SCOPE, binding);
         circuit.clear_view_state(binding, resources);
-        retract_result(binding, view, circuit);
+        if is_skip {
+            retract_result(binding, view, circuit);
+        }
         circuit.add_work(work);
         *fuel = fuel.saturating_sub(work);
     }
-    views.restart_views(|binding| circuit.enqueue_binding(ROOT_SCOPE, binding));
+    views.restart_views(|binding| {
+        if is_skip {
+            circuit.enqueue_binding(ROOT_SCOPE, binding);
+        }
+    });
     true
+}
+
+/// Retracts the results of some views from `next_binding` on, and starts their evaluation. Returns false if none is left.
+///
+/// A rebuild runs when memory is short, and its output has two copies of each result. So it takes only a few at a time.
+pub(super) fn start_rebuild_batch(
+    next_binding: &mut Slot,
+    ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>,
+) -> bool {
+    let mut batch_work = 0;
+    while *next_binding < views.get_binding_end() && batch_work <= circuit.program.output.limits.shared_work_max {
+        let binding = *next_binding;
+        *next_binding += 1;
+        let Some(view) = views.get_view(binding).filter(|view| view.state != ViewState::Queued) else { continue };
+        batch_work += 1 + view.result.get_row_count() + view.result.get_value_bytes() / BYTES_PER_WORK;
+        retract_result(binding, view, circuit);
+        circuit.enqueue_binding(ROOT_SCOPE, binding);
+    }
+    batch_work > 0
 }
 
 /// Turns the operator state of every view that has any into garbage.

@@ -196,6 +196,10 @@ impl ViewResult {
         self.checksum
     }
 
+    pub fn get_row_count(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn get_value_bytes(&self) -> usize {
         self.sums.byte_count
     }

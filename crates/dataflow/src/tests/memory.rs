@@ -2,7 +2,7 @@
 
 use super::fixture::{Fixture, Residence};
 use super::properties::{set_hydration_states, split_hydrations};
-use crate::{HydrationState, ViewId};
+use crate::{HydrationState, Limits, ViewId};
 
 const LARGE_ROW_COUNT: usize = 2000;
 const JOIN: &str =
@@ -137,6 +137,27 @@ fn free_the_capacity_of_a_third_of_a_lane_on_request() {
     }
     assert!(rebuild_bytes_max > 0 && !fixture.dataflow.has_garbage());
     assert!(fixture.dataflow.get_statistics().row_capacity < row_capacity * 3 / 4);
+}
+
+#[test]
+fn copy_only_a_few_results_at_a_time_during_a_rebuild() {
+    let mut fixture = create_fixture(USER_JOIN);
+    let views = Vec::from_iter((0..50).map(|user| fixture.subscribe("main", &format!("team=1 user={user}"))));
+    let row_capacity = fixture.dataflow.get_statistics().row_capacity;
+    views[26..].iter().for_each(|view| fixture.drop_view(*view));
+    fixture.run_until_idle();
+    fixture.dataflow.request_rebuilds(0, usize::MAX);
+    let mut change_count_max = 0;
+    while fixture.step(100) {
+        change_count_max = change_count_max.max(fixture.dataflow.count_output_changes());
+    }
+    assert!(fixture.dataflow.get_statistics().row_capacity < row_capacity * 3 / 4);
+    let batch_row_count = Limits::default().shared_work_max + LARGE_ROW_COUNT;
+    assert!((1..=2 * batch_row_count).contains(&change_count_max), "T1001: {change_count_max} changes");
+    fixture.commit("delete issues 1");
+    for view in &views[..26] {
+        assert_eq!(fixture.dataflow.get_empty_delta(*view).row_count as usize, LARGE_ROW_COUNT - 1);
+    }
 }
 
 #[test]

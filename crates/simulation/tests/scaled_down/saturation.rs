@@ -194,6 +194,19 @@ fn answer_a_surge_of_new_views_that_the_engines_hold_without_standbys() {
 }
 
 #[test]
+#[should_panic(expected = "U48: the backlog of a surge takes longer than the surge")]
+fn catch_up_within_the_duration_of_a_surge_at_three_times_the_capacity() {
+    const SURGE_DURATION: Duration = Duration::from_secs(4);
+    let [initial_duration, duration] = [850, 2400].map(|rows_per_second| {
+        let mut scenario = Scenario::start(false);
+        scenario.run_load(rows_per_second, SURGE_DURATION);
+        scenario.measure_catch_up()
+    });
+    assert!(initial_duration <= SURGE_DURATION, "{initial_duration:?}");
+    assert!(duration <= SURGE_DURATION, "U48: the backlog of a surge takes longer than the surge: {duration:?}");
+}
+
+#[test]
 fn fetch_no_single_parts_after_a_surge_of_commits() {
     // A log server stops pushing parts at a queue of 16 MiB, which is 16 kB here.
     let conditions = Conditions { queued_bytes_factor: 1000, ..Default::default() };
