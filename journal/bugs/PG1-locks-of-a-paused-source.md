@@ -9,7 +9,7 @@
 **Fix.** Every transaction is [a lease of 10 s](../postgres-leases.md), and a successor ends the older backends of its slot. A copy that cannot test whether it blocks others
 uses a WAL sender for that, and gives up after 5 s. It used to take a failed test for "no".
 
-**Tests.** `alter_a_table_beside_a_paused_or_lost_source`, `shut_down_postgres_beside_a_paused_or_lost_source`, `terminate_the_backends_of_a_paused_predecessor`,
+**Tests.** `leases.rs` crosses 14 kinds of statement with a paused source, dropped packets and a stopped log, before a migration and before a shutdown. It also has `terminate_the_backends_of_a_paused_predecessor`,
 `renew_the_leases_of_a_snapshot_that_waits_for_a_lock` and `notice_a_blocked_session_during_a_fetch_while_no_connection_is_free`.
 
 **Cost.** A pause or partition of 10 s repeats a running snapshot. Over a Unix socket, a backend that is blocked on its socket is ended only by a successor.

@@ -597,6 +597,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | PG9 | fixed | [overlapping savepoints kept a slot from being created](PG9-savepoints-starve-slot.md) |
 | PG10 | fixed | [an open load delayed the truncation before it](PG10-load-after-truncation.md) |
 | PG11 | **partly fixed** | [the checks of a large catalog exceeded their budget](PG11-catalog-check-budget.md) |
+| PG12 | **open** | [the rollback of a large transaction restarts a running copy](PG12-rollback-restarts-a-copy.md) |
+| PG13 | fixed | [a refused login sent the source back to a former primary](PG13-return-to-a-former-primary.md) |
+| T1802 | fixed | [a reload rewound past a revocation that PostgreSQL still had](T1802-reload-rewinds-past-a-revocation.md) |
+| T1902 | fixed | [a rolling upgrade waited for its own finalization](T1902-upgrade-waits-for-its-own-finalization.md) |
 | T204 | fixed | [`remove-slot` dropped the slot of a running snapshot](T204-remove-slot-during-snapshot.md) |
 | T301 | fixed | [a return to the first claims showed the rows of the second](T301-claims-return-within-a-round-trip.md) |
 | T302 | fixed | [the Python client took a slow message for empty buffers](T302-python-slow-messages.md) |
@@ -611,7 +615,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T405 | fixed | [a token without an optional claim got redacted values](T405-optional-claim-removes-redaction.md) |
 | T406 | fixed | [a sum with the latest rate was refused](T406-sum-over-one-sorted-row.md) |
 | T407 | fixed | [the fix of LEAK8 stalled a rolling upgrade](T407-renamed-column-stalls-upgrade.md) |
-| T408 | **partly fixed** | [an upgraded standby source checked the queries at the next cluster version](T408-standby-checks-at-the-next-version.md) |
+| T408 | fixed | [an upgraded standby source checked the queries at the next cluster version](T408-standby-checks-at-the-next-version.md) |
 | T409 | fixed | [a filter field read a table whose policies are replaced](T409-filter-reads-replaced-table.md) |
 | T501 | fixed | [a change that only a blocked check saw was forgotten](T501-blocked-check-forgets-a-change.md) |
 | T502 | fixed | [one locked definition kept every broken query from failing](T502-lock-delays-other-refusals.md) |

@@ -8,10 +8,12 @@
 
 **Fix.** It compiles at the log's cluster version, as a takeover does.
 
-**Open.** A stored query that the new release refuses at every cluster version still keeps the standby unready, with a message that names it: a takeover would fail a query that is served.
-If it takes over anyway, it treats the refusal as a migration, and other queries with row level security wait for `--migration-timeout`. `livejoin check` finds such a query before the upgrade.
+**The remainder.** After a takeover below cluster version 13, a refused query made every query with a view, function or policy wait for `--migration-timeout`, since the old definitions stay deployed meanwhile.
+Now only those wait whose plan differs under the new ones.
 
-**Test.** `become_ready_before_the_upgrade_is_finalized_with_a_query_that_only_the_next_cluster_version_refuses`.
-The remainder has no expected failure: the standby's check and the migration timeout need a real PostgreSQL and real time.
+A stored query that the new release refuses at every cluster version still keeps the standby unready, with a message that names it. That is what its check is for: a takeover would fail a query that is served,
+and the old release can deploy a correction. `livejoin check` finds such a query before the upgrade. The exception is [T1902](T1902-upgrade-waits-for-its-own-finalization.md).
+
+**Tests.** `become_ready_before_the_upgrade_is_finalized_with_a_query_that_only_the_next_cluster_version_refuses` and `deliver_beside_a_query_that_is_refused_at_a_takeover_before_the_upgrade_is_finalized`.
 
 **Cost.** None.

@@ -115,6 +115,9 @@ impl Problems {
     fn check_queries(&mut self, reports: &Reports<'_>) {
         let names = reports.list_samples("primary").flat_map(|sample| &sample.report.status.refused_queries);
         self.add_list("Deployed queries that do not compile", BTreeSet::from_iter(names).into_iter());
+        let names = reports.list_samples("primary").flat_map(|sample| &sample.report.status.unfinalized_queries);
+        let title = "Queries that are unavailable until `livejoin finalize-upgrade`";
+        self.add_list_with_severity(Severity::Notice, title, BTreeSet::from_iter(names).into_iter());
     }
 
     /// Shows the work that remains after a deploy, in the order in which it is done.

@@ -74,6 +74,8 @@ pub(crate) struct RoleStatus {
     pub directory_error: Option<String>,
     /// The names of a writer's deployed queries that do not compile.
     pub refused_queries: Vec<String>,
+    /// Those that compile only once the upgrade is finalized. They are not among `refused_queries`.
+    pub unfinalized_queries: Vec<String>,
     /// For each routing that a writer is building, the name of its table.
     pub incomplete_routings: Vec<String>,
     /// Why queries wait for a PostgreSQL source, by the name of the table.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use livejoin_data::Schema;
-use livejoin_sql::{Application, ApplicationSource};
+use livejoin_sql::{Application, ApplicationSource, UNFINALIZED_REFUSAL};
 
 use crate::catalog::{Catalog, CatalogTable};
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
+use crate::legacy_names::LEGACY_CLUSTER_VERSION;
 use crate::mapping::Mapping;
 use crate::setup::{SlotName, check_server, check_version, publish_listed_tables};
 use crate::shadowing::ShadowingCheck;
@@ -57,6 +58,15 @@ pub async fn check_database(
 
     let replicated_table_names: Vec<_> = mapping.tables.iter().map(|mapping| mapping.table.name.clone()).collect();
     let mut warnings = Vec::new();
+    if slot.is_some() {
+        let previous = Schema { cluster_version: LEGACY_CLUSTER_VERSION, ..Schema::default() };
+        let mixed =
+            Mapping::build_partial(Catalog::read(&mut connection, slot_name, source).await?, source, &previous)?;
+        let queries = mixed.application.list_refused_queries().iter().filter(|it| it.is_awaiting_finalization());
+        warnings.extend(queries.map(|query| {
+            format!("during an upgrade from protocol {LEGACY_CLUSTER_VERSION}, query \"{}\" is unavailable: {UNFINALIZED_REFUSAL}", query.name)
+        }));
+    }
     if let Some(pid) = slot.and_then(|slot| slot.active_pid) {
         warnings.push(format!("slot \"{}\" is in use by backend {pid}", slot_name.as_str()));
     }

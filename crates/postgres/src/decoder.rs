@@ -293,6 +293,6 @@ impl Proof {
     fn create_failure(&self) -> SourceError {
         let message = format!("the slot did not replay the commit that ended at {}", format_lsn(self.anchor.end_lsn));
         let has_slot_passed = self.slot_lsn > self.anchor.start_lsn;
-        Reload { message, surviving_lsn: if has_slot_passed { u64::MAX } else { self.slot_lsn } }.into()
+        Reload { message, suggests_loss: !has_slot_passed }.into()
     }
 }

@@ -35,7 +35,14 @@ pub(crate) enum SourceError {
 /// The SQLSTATE of a server that has no free connection.
 pub(crate) const TOO_MANY_CONNECTIONS: &str = "53300";
 
+/// A server that runs has no free connection, refuses the role or its password, or admits nobody to the database.
+const LOGIN_REFUSAL_STATES: [&str; 5] = [TOO_MANY_CONNECTIONS, "28000", "28P01", "42501", "55000"];
+
 impl SourceError {
+    pub fn is_login_refused(&self) -> bool {
+        LOGIN_REFUSAL_STATES.iter().any(|state| self.is_login_refused_with(state))
+    }
+
     /// Returns whether a server has refused a connection attempt with `sql_state`. The attempt's message has the errors
     /// of all hosts.
     pub fn is_login_refused_with(&self, sql_state: &str) -> bool {
@@ -69,8 +76,8 @@ impl From<Reload> for SourceError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Reload {
     pub message: String,
-    /// The commits at or below this LSN seem to be in the database still. It only chooses the log's fork.
-    pub surviving_lsn: u64,
+    /// Whether the database may lack commits of the log. Only a `WalProof` shows which.
+    pub suggests_loss: bool,
 }
 
 /// Within a stream, the cause of a reload discards the rows of one table only.
@@ -81,12 +88,12 @@ impl From<Reload> for String {
 }
 
 impl Reload {
-    pub fn suggests_loss(&self) -> bool {
-        self.surviving_lsn < u64::MAX
-    }
-
     /// Creates a reload that discards no commit.
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into(), surviving_lsn: u64::MAX }
+        Self { message: message.into(), suggests_loss: false }
+    }
+
+    pub fn after_possible_loss(message: String) -> Self {
+        Self { message, suggests_loss: true }
     }
 }

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Definitions, Schema};
-use livejoin_sql::Application;
+use livejoin_progress::ProtocolVersion;
+use livejoin_sql::{Application, UNFINALIZED_REFUSAL};
+
+pub(crate) const LEGACY_CLUSTER_VERSION: ProtocolVersion = 12;
 
 /// Returns the `Schema::query_refusals` with which such a node treats each query of `application` as this build does.
 pub(crate) fn list_legacy_refusals(application: &Application) -> BTreeMap<String, String> {
     let schema = application.get_schema();
-    if schema.cluster_version >= 13 {
+    if schema.cluster_version > LEGACY_CLUSTER_VERSION {
         return BTreeMap::new();
     }
     let definitions = Arc::new(Definitions {
@@ -22,10 +25,8 @@ pub(crate) fn list_legacy_refusals(application: &Application) -> BTreeMap<String
     let changed_queries = application.list_queries().iter().filter(|query| {
         !legacy.get_query(&query.name).is_ok_and(|it| it.fingerprint == query.fingerprint && it.has_same_plan(query))
     });
-    let cause =
-        "the previous release resolves one of its names differently from PostgreSQL; run `livejoin finalize-upgrade`";
     let refusals = refused_queries.map(|refused| (refused.name.clone(), refused.cause.message.clone()));
-    refusals.chain(changed_queries.map(|query| (query.name.clone(), cause.to_owned()))).collect()
+    refusals.chain(changed_queries.map(|query| (query.name.clone(), UNFINALIZED_REFUSAL.to_owned()))).collect()
 }
 
 #[cfg(test)]

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use livejoin_data::{
     Column, DataType, Expr, PartitionId, Row, Schema, StreamId, Table, TableId, UnsupportedObject, get_partition,
 };
-use livejoin_sql::{Application, ApplicationSource, find_row_security_problem, list_unrestricted_queries};
+use livejoin_sql::{
+    Application, ApplicationSource, UNFINALIZED_REFUSAL, find_row_security_problem, list_unrestricted_queries,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{Catalog, CatalogColumn, CatalogTable, Publication};
@@ -66,7 +68,15 @@ impl Mapping {
 
     /// Fails with every query that does not compile, and every table that cannot be replicated.
     pub fn check_complete(&self, source: &ApplicationSource) -> Result<()> {
-        let mut errors: Vec<_> = self.list_errors().collect();
+        self.check_errors(source, self.list_errors().collect())
+    }
+
+    /// As `check_complete`, for a takeover. An upgrade could never be finalized if its own refusals prevented that.
+    pub fn check_servable(&self, source: &ApplicationSource) -> Result<()> {
+        self.check_errors(source, self.list_errors().filter(|error| !error.contains(UNFINALIZED_REFUSAL)).collect())
+    }
+
+    fn check_errors(&self, source: &ApplicationSource, mut errors: Vec<String>) -> Result<()> {
         // A guard's error is also that of the queries that it guards.
         let mut seen_errors = BTreeSet::new();
         errors.retain(|error| seen_errors.insert(error.clone()));

@@ -77,7 +77,8 @@ impl StandbyCheck {
                 .await?;
         // A takeover compiles at the log's cluster version, which may accept queries that a later one refuses.
         let previous = Schema { cluster_version: deployed.cluster_version, ..Schema::default() };
-        let mapping = Mapping::build(catalog, files, &previous)?;
+        let mapping = Mapping::build_partial(catalog, files, &previous)?;
+        mapping.check_servable(files)?;
         ShadowingCheck::skip_parse_trees().check_queries(connection, &mapping.application).await
     }
 }

@@ -6,8 +6,18 @@ use std::fmt;
 use livejoin_data::Schema;
 use livejoin_progress::ProtocolVersion;
 
-use crate::application::Application;
+use crate::application::{Application, RefusedQuery};
 use crate::row_security::list_unrestricted_queries;
+
+/// Why a query is refused only until the cluster version is raised.
+pub const UNFINALIZED_REFUSAL: &str =
+    "the previous release resolves one of its names differently from PostgreSQL; run `livejoin finalize-upgrade`";
+
+impl RefusedQuery {
+    pub fn is_awaiting_finalization(&self) -> bool {
+        self.cause.message.contains(UNFINALIZED_REFUSAL)
+    }
+}
 
 /// The served queries that `cluster_version` refuses.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

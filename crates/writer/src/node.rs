@@ -245,6 +245,10 @@ impl WriterNode {
         let row_counts: serde_json::Map<_, _> =
             tables.map(|table| (table.name.clone(), store.get_row_count(table.id).into())).collect();
         let refused_queries = self.replica.get_application().into_iter().flat_map(|it| it.list_refused_queries());
+        let list_refused_names = |is_temporary| {
+            let queries = refused_queries.clone().filter(|query| query.is_awaiting_finalization() == is_temporary);
+            Vec::from_iter(queries.map(|query| &query.name))
+        };
         let schema = self.replica.get_application().map(|it| it.get_schema());
         let incomplete_routings = schema.into_iter().flat_map(|schema| {
             let routings = schema.routings.iter().filter(|it| it.needs_backfill() && !it.is_retired());
@@ -260,7 +264,8 @@ impl WriterNode {
             "version": self.get_committed_head().map(|head| head.version),
             "unloaded_stream_count": self.replica.get_unloaded_stream_count(),
             "row_counts": row_counts,
-            "refused_queries": Vec::from_iter(refused_queries.map(|query| &query.name)),
+            "refused_queries": list_refused_names(false),
+            "unfinalized_queries": list_refused_names(true),
             "incomplete_routings": Vec::from_iter(incomplete_routings),
             "file_checksums": self.replica.get_application().map(|application| application.compute_file_checksums()),
             "row_store_bytes": store.count_allocated_bytes(),

@@ -482,3 +482,15 @@ fn notice_a_reverted_rename_of_an_unread_column_to_the_parameter_of_a_function()
     history.toggle_in_backlog(Recovery::Resume, &[migration, migration]);
     history.check_results();
 }
+
+#[cfg(debug_assertions)]
+#[test]
+fn deliver_beside_a_query_that_is_refused_at_a_takeover_before_the_upgrade_is_finalized() {
+    let mut history =
+        History::start_with_argument("postgres", Release::Previous, "--primary-arg=--migration-timeout=5m");
+    history.toggle_in_backlog(Recovery::Restart, &[PRIVILEGE]);
+    let expected_rows = history.get_newest_results()[2].clone().unwrap();
+    history.recorders[2].wait_for_rows(&history.cluster, &expected_rows);
+    history.toggle_migration(PRIVILEGE);
+    history.check_results();
+}

@@ -581,3 +581,27 @@ fn keep_the_subscriptions_of_a_table_that_is_briefly_absent_during_a_reload() {
     });
     assert_eq!(script.recorder.get_refusal(), None);
 }
+
+#[test]
+fn restore_no_deleted_row_during_the_reload_from_another_cluster() {
+    let mut script = Script::start(&format!("{SCHEMA} INSERT INTO items VALUES (1, 1), (2, 1)"), QUERY, &[]);
+    script.check_followed("DELETE FROM items WHERE id = 1");
+    let successor = Database::start(&format!("{SCHEMA} INSERT INTO items VALUES (2, 1)"));
+    successor.server.stop("fast");
+    let mut writer = None;
+    let (cluster, database) = (&script.cluster, &mut script.database);
+    cluster.kill_source(|| {
+        database.server.stop("immediate");
+        database.server = successor.server;
+        database.server.resume_on_port(database.port.get_address().port());
+        writer = Some(OpenTransaction::start(database, "INSERT INTO items VALUES (3, 1)"));
+    });
+    let mut writer = writer.unwrap();
+    writer.wait_for_blocked_source(cluster);
+    let late_recorder = Recorder::start(cluster);
+    cluster.wait_until("a result follows the fork", || Recorder::start(cluster).get_version().timeline > 1);
+    assert_eq!(Recorder::start(cluster).get_rows(), [["2"]]);
+    writer.commit();
+    late_recorder.wait_for_rows(cluster, &vec![vec!["2".to_owned()], vec!["3".to_owned()]]);
+    late_recorder.check_rows(|rows| assert_ne!(rows[0], ["1"]));
+}

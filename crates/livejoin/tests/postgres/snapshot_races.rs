@@ -26,6 +26,10 @@ impl OpenTransaction {
         cluster.wait_until("the source awaits the transaction", || query_integer(&mut self.client, &sql) > 0);
     }
 
+    pub fn roll_back(mut self) {
+        self.client.batch_execute("ROLLBACK").unwrap();
+    }
+
     pub fn commit(mut self) {
         self.client.batch_execute("COMMIT").unwrap();
     }

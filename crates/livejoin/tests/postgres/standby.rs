@@ -85,3 +85,35 @@ fn become_ready_before_the_upgrade_is_finalized_with_a_query_that_only_the_next_
     cluster.wait_for_source("streaming");
     cluster.wait_for_readiness();
 }
+
+#[cfg(debug_assertions)]
+#[test]
+fn pass_each_gate_of_an_upgrade_with_a_query_that_needs_its_finalization() {
+    use crate::cluster::{Release, create_application, create_command};
+
+    let database = Database::start(&format!(
+        "{SCHEMA} CREATE ROLE member; CREATE SCHEMA AUTHORIZATION member;
+        CREATE TABLE member.items (LIKE items INCLUDING ALL); GRANT SELECT ON items, member.items TO member;
+        CREATE FUNCTION list_own() RETURNS SETOF bigint LANGUAGE sql SET search_path = public AS 'SELECT id FROM items'"
+    ));
+    let directory = create_application("SELECT * FROM public.list_own()");
+    std::fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nrole = 'member'").unwrap();
+    let url = database.server.get_url();
+    let mut cluster = Cluster::spawn_release(directory, &url, TWO_SOURCES, Release::Previous);
+    cluster.wait_for_manifest();
+    let run_command = |cluster: &Cluster, arguments: &[&str]| {
+        let output = create_command(&cluster.get_path("")).args(arguments).output().unwrap();
+        output.status.success().then(|| String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    cluster.release = Release::Current;
+    cluster.restart_with_files(|| {
+        database.execute("ALTER FUNCTION list_own SET search_path = \"$user\", public");
+    });
+    cluster.wait_until("status --check has only a notice", || {
+        run_command(&cluster, &["status", "--check"]).is_some_and(|text| text.contains("unavailable until"))
+    });
+    let output = run_command(&cluster, &["check", "--app=.", "--postgres", &url]).unwrap();
+    assert!(output.contains("is unavailable"), "{output}");
+    cluster.wait_until("the upgrade is finalized", || run_command(&cluster, &["finalize-upgrade"]).is_some());
+    drop(Recorder::start(&cluster));
+}

@@ -94,11 +94,8 @@ fn keep_a_staged_insert_that_waits_for_the_delete_of_its_key() {
     check_insert_behind_open_delete(60_000);
 }
 
-#[test]
-fn keep_an_insert_that_waits_for_the_delete_of_a_row_that_a_backfill_lacks() {
-    let schema_sql = "CREATE TYPE status AS ENUM ('open');
-        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status status); INSERT INTO items VALUES (0, 2)";
-    let mut script = Script::start(schema_sql, "SELECT id, team_id FROM items WHERE status IS NULL", &[]);
+/// Starts a copy of `items` by renaming a label of the enum `status`, and returns its paused backend.
+fn pause_copy(script: &mut Script) -> serde_json::Value {
     // `REINDEX` blocks the copy after it has taken its snapshot, and before it has read a row.
     let mut lock_holder = OpenTransaction::start(&script.database, "REINDEX TABLE items");
     script.database.execute("ALTER TYPE status RENAME VALUE 'open' TO 'new'");
@@ -107,7 +104,15 @@ fn keep_an_insert_that_waits_for_the_delete_of_a_row_that_a_backfill_lacks() {
     let copy_backend = json!({"pid": query_integer(&mut script.client, pid_sql)});
     pause_process(&copy_backend);
     drop(lock_holder);
+    copy_backend
+}
 
+#[test]
+fn keep_an_insert_that_waits_for_the_delete_of_a_row_that_a_backfill_lacks() {
+    let schema_sql = "CREATE TYPE status AS ENUM ('open');
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status status); INSERT INTO items VALUES (0, 2)";
+    let mut script = Script::start(schema_sql, "SELECT id, team_id FROM items WHERE status IS NULL", &[]);
+    let copy_backend = pause_copy(&mut script);
     commit_insert_behind_open_delete(&mut script, 0);
     let lsn = query_flush_lsn(&mut script.client);
     script
@@ -222,4 +227,29 @@ fn apply_the_large_transactions_of_a_backlog_as_they_arrive() {
     // The table has one stream, so this is the number of unapplied transactions.
     let count_max = entries.filter_map(|entry| entry["waiting_stream_count"].as_u64()).max();
     assert!(matches!(count_max, Some(1..=3)), "{count_max:?}");
+}
+
+#[test]
+#[should_panic(expected = "PG12: the rollback of a large transaction restarts a running copy")]
+fn continue_a_copy_after_the_rollback_of_a_large_transaction() {
+    let schema_sql = "CREATE TYPE status AS ENUM ('open');
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status status); INSERT INTO items VALUES (0, 2)";
+    let mut script = Script::start(schema_sql, "SELECT id, team_id FROM items WHERE status IS NULL ORDER BY id", &[]);
+    let copy_backend = pause_copy(&mut script);
+    let transaction = OpenTransaction::start(
+        &script.database,
+        "INSERT INTO items VALUES (1, 1); SELECT pg_logical_emit_message(true, 'test', repeat(' ', 20000000))",
+    );
+    let commit_and_wait = |script: &mut Script, id| {
+        let lsn = script.commit_transaction(&format!("INSERT INTO items VALUES ({id}, 1)"));
+        let cluster = &script.cluster;
+        cluster.wait_until("the source has the commit", || cluster.wait_for_status("").version.position >= lsn);
+        lsn
+    };
+    commit_and_wait(&mut script, 2);
+    transaction.roll_back();
+    let lsn = commit_and_wait(&mut script, 3);
+    send_signal(&copy_backend, Signal::CONT);
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert_eq!(script.cluster.count_copies(), 2, "PG12: the rollback of a large transaction restarts a running copy");
 }

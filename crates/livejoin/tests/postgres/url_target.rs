@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
-use crate::database::{Database, query_rows, query_text};
+use crate::database::{Database, query_integer, query_rows, query_text, try_connect};
 use crate::recorder::Recorder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, content bytea);
@@ -182,4 +182,42 @@ fn keep_streaming_when_the_first_host_falls_silent() {
     let cluster = Cluster::start(&format!("postgresql://postgres@{hosts}/postgres"), QUERY, SMALL_CLUSTER);
     cluster.wait_for_source("streaming");
     assert!(!is_stream_paused_by_probes(&cluster, &TcpListener::bind(first_port.get_address()).unwrap()));
+}
+
+#[test]
+fn stay_with_a_promoted_standby_that_refuses_logins_while_the_old_primary_runs() {
+    let database = Database::start(&format!(
+        "{SCHEMA} CREATE ROLE source LOGIN REPLICATION; GRANT SELECT ON items TO source;
+        CREATE PUBLICATION livejoin FOR TABLE items"
+    ));
+    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
+    let port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    standby.resume_on_port(port.get_address().port());
+    standby.run_program("pg_ctl", &["promote"]);
+    let mut client = standby.connect();
+    client.batch_execute("INSERT INTO items VALUES (2, 1)").unwrap();
+    let hosts = format!("{},{}", port.get_address(), database.port.get_address());
+    let url = format!("postgresql://source@{hosts}/postgres?target_session_attrs=read-write");
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+
+    let count_refusals = || standby.read_log().matches("remaining connection slots").count();
+    let mut clients = Vec::from_iter(std::iter::from_fn(|| try_connect(&standby.get_url())));
+    let clock_sql = "SELECT extract(epoch FROM clock_timestamp())::bigint";
+    let (refusal_count, end_s) = (count_refusals(), query_integer(&mut client, clock_sql) + 12);
+    // Leaves only slots that are reserved for superusers, during two periodic probes.
+    drop(clients.pop());
+    cluster.wait_until("the probes are refused", || {
+        query_integer(&mut client, clock_sql) >= end_s && count_refusals() > refusal_count
+    });
+    client.batch_execute("INSERT INTO items VALUES (3, 1)").unwrap();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+    assert!(!cluster.read_file("up.log").contains("reconnecting to PostgreSQL"));
+
+    drop(clients);
+    client.batch_execute("ALTER ROLE source NOLOGIN; INSERT INTO items VALUES (4, 1)").unwrap();
+    cluster.wait_for_log_message("so it is a former primary");
+    client.batch_execute("ALTER ROLE source LOGIN; INSERT INTO items VALUES (5, 1)").unwrap();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+    assert_eq!(recorder.get_reset_count(), 0);
 }

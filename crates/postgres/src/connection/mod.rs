@@ -90,6 +90,8 @@ impl fmt::Debug for PostgresUrl {
 pub(crate) struct Connection {
     wire: Wire,
     url: PostgresUrl,
+    /// Why the earlier hosts of `url` were skipped.
+    skipped_host_error: SourceError,
     /// `None` until the connection is set up.
     backend_pid: Option<u32>,
     confirmation: Confirmation,
@@ -138,6 +140,10 @@ impl Connection {
             Err(error) if error.is_login_refused_with(TOO_MANY_CONNECTIONS) => {
                 Self::open_for_replication(url, PROBE_NAME).await.map_err(|_| error)
             }
+            // The full host may be the primary, and this one its predecessor.
+            Ok(connection) if connection.skipped_host_error.is_login_refused_with(TOO_MANY_CONNECTIONS) => {
+                Ok(Self::open_for_replication(url, PROBE_NAME).await.unwrap_or(connection))
+            }
             result => result,
         }
     }
@@ -159,11 +165,12 @@ impl Connection {
         let settings =
             [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
         let settings = settings.map(|(name, value)| (name, value.to_owned()));
-        let wire = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
-        let wire = wire.map_err(|error| SourceError::Setup(error.to_string()))?;
+        let session = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
+        let (wire, skipped_host_errors) = session.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,
             url: url.clone(),
+            skipped_host_error: SourceError::Setup(skipped_host_errors),
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
             lease: Lease::new(),
@@ -195,6 +202,11 @@ impl Connection {
     #[cfg(test)]
     pub fn get_url(&self) -> &PostgresUrl {
         &self.url
+    }
+
+    /// Returns the errors of the earlier hosts of the URL, if one of them runs and has refused the login.
+    pub fn find_skipped_refusal(&self) -> Option<&SourceError> {
+        Some(&self.skipped_host_error).filter(|error| error.is_login_refused())
     }
 
     pub fn get_backend_pid(&self) -> u32 {

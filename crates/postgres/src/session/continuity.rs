@@ -1,6 +1,6 @@
 //! Compares the server with the log's checkpoint, on every connect.
 //!
-//! These checks name the cause of a break and find the last surviving commit. Passing them proves nothing: the proof
+//! These checks name the cause of a break. Passing them proves nothing: the proof
 //! is the decoder's replay of the anchor.
 //!
 //! A new timeline continues the log only on a synchronized slot, and only if it has all WAL that the source has observed,
@@ -36,6 +36,24 @@ pub(super) async fn identify_server(replication: &mut Connection) -> Result<(Ser
     Ok((ServerIdentity { system_id, timeline }, get_lsn(&result, 2)?))
 }
 
+/// Refuses to return to a former primary only because an earlier host of the URL, which may be the current one, has answered
+/// with `skipped_refusal`.
+pub(super) fn check_host_choice(
+    server: ServerIdentity,
+    followed_server: Option<FollowedServer>,
+    skipped_refusal: Option<String>,
+) -> Result<()> {
+    match followed_server.map(|followed| followed.identity).zip(skipped_refusal) {
+        Some((old, refusal)) if server.system_id == old.system_id && server.timeline < old.timeline => {
+            Err(SourceError::Setup(format!(
+                "{refusal}\nThe next host has timeline {} instead of {}, so it is a former primary",
+                server.timeline, old.timeline
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns the proof that the stream has yet to give, or the reload that is needed instead.
 pub(crate) fn check_continuity(
     upstream: &UpstreamObservation<'_>,
@@ -47,7 +65,7 @@ pub(crate) fn check_continuity(
     let new = upstream.server;
     if new.system_id != old.system_id {
         let message = format!("the system identifier changed from {} to {}", old.system_id, new.system_id);
-        return Err(Reload { message, surviving_lsn: 0 });
+        return Err(Reload::after_possible_loss(message));
     }
     let has_survived = |position: WalPosition| {
         position.timeline == new.timeline
@@ -57,14 +75,13 @@ pub(crate) fn check_continuity(
         && has_survived(WalPosition { timeline: old.timeline, lsn: head_lsn })
         && resume_point.as_ref().and_then(|point| point.snapshot.catalog_position).is_some_and(has_survived);
     if new.timeline != old.timeline && !is_continuation {
-        let surviving_lsn = upstream.switch_lsn.unwrap_or(0);
-        let message =
-            format!("timeline {} left timeline {} at {}", new.timeline, old.timeline, format_lsn(surviving_lsn));
-        return Err(Reload { message, surviving_lsn });
+        let switch_lsn = upstream.switch_lsn.unwrap_or(0);
+        let message = format!("timeline {} left timeline {} at {}", new.timeline, old.timeline, format_lsn(switch_lsn));
+        return Err(Reload::after_possible_loss(message));
     }
     if upstream.flush_lsn < head_lsn {
         let message = format!("the WAL ends at {}, before {}", format_lsn(upstream.flush_lsn), format_lsn(head_lsn));
-        return Err(Reload { message, surviving_lsn: upstream.slot_lsn.unwrap_or(0) });
+        return Err(Reload::after_possible_loss(message));
     }
     let ResumePoint { snapshot, anchor } = resume_point.ok_or_else(create_missing_error)?;
     let Some(slot_lsn) = upstream.slot_lsn else {

@@ -146,8 +146,11 @@ async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut 
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
         retry.shadowing = ShadowingCheck::default();
     }
+    let skipped_refusal = control.find_skipped_refusal().map(ToString::to_string);
+    let replication =
+        open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), skipped_refusal, retry);
     let (mut replication, wal_proof) = tokio::select! {
-        result = open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), retry) => result?,
+        result = replication => result?,
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
     };
     enable_statistics(&mut replication).await?;
@@ -169,19 +172,21 @@ async fn open_replication(
     target: &Target,
     application_name: &str,
     slot: Option<&Slot>,
+    skipped_refusal: Option<String>,
     retry: &mut Retry,
 ) -> Result<(Connection, WalProof)> {
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
+    let followed_server = handle.call(|ingest| ingest.get_followed_server()).await?;
+    continuity::check_host_choice(server, followed_server, skipped_refusal)?;
     retry.initial_flush_lsn = flush_lsn;
     // Before the timeouts of physical replication, which a handover would only repeat.
     enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
     handle.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
     retry.is_proof_postponed = false;
-    let (followed_server, resume_point) =
-        handle.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
+    let resume_point = handle.call(|ingest| ingest.get_resume_point()).await?;
     let Some(old) = followed_server.map(|it| it.identity).filter(|old| old.system_id == server.system_id) else {
         return Ok((replication, WalProof::default()));
     };
@@ -195,7 +200,7 @@ async fn open_replication(
         mapping: None,
     };
     let continuity_reload = continuity::check_continuity(&upstream, followed_server, resume_point).err();
-    let reload = continuity_reload.into_iter().chain(retry.reload.clone()).min_by_key(|reload| reload.surviving_lsn);
+    let reload = continuity_reload.into_iter().chain(retry.reload.clone()).max_by_key(|reload| reload.suggests_loss);
     let is_resumable = reload.is_none();
     let anchors = handle.call(move |ingest| ingest.list_anchors_to_prove(reload.as_ref())).await?;
     let mut proof = WalProof::new(switch_lsn, flush_lsn);
@@ -254,8 +259,7 @@ async fn replicate_tables(
         // The next session reads the proof, and then reloads.
         Err(reload) if retry.is_proof_postponed => return Err(reload.into()),
         Err(mut reload) => {
-            reload.surviving_lsn =
-                reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
+            reload.suggests_loss |= retry.reload.as_ref().is_some_and(|earlier| earlier.suggests_loss);
             let mut mapping = compiled.current;
             let mut unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await;
             // An adopted deploy can no longer fail, so it waits for the stream unless the deployed queries cannot be loaded.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::handle::SourceHandle;
 use crate::connection::{Connection, PostgresUrl};
-use crate::error::{Result, SourceError, TOO_MANY_CONNECTIONS};
+use crate::error::{Result, SourceError};
 use crate::settings::build_defaults_sql;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -23,9 +23,6 @@ const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The stream pauses while a probe takes longer.
 const PROBE_DURATION_MAX: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A server that runs has no free connection, refuses the role or its password, or admits nobody to the database.
-const LOGIN_REFUSAL_STATES: [&str; 5] = [TOO_MANY_CONNECTIONS, "28000", "28P01", "42501", "55000"];
 
 /// A standby is still ready after this many refused probes only if a later check of its own has succeeded.
 const HANDOVER_REFUSAL_COUNT: u32 = 3;
@@ -91,7 +88,7 @@ impl Target {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let refusal = match probe_target(url, stream_lock).await {
                 Ok(target) => self.check_equal(&target).map(|()| None)?,
-                Err(error) if is_login_refused(&error) => Some(error),
+                Err(error) if error.is_login_refused() => Some(error),
                 Err(error) => return Err(error),
             };
             refusal_count = refusal.as_ref().map_or(0, |_| refusal_count + 1);
@@ -107,10 +104,6 @@ impl Target {
             }
         }
     }
-}
-
-fn is_login_refused(error: &SourceError) -> bool {
-    LOGIN_REFUSAL_STATES.iter().any(|state| error.is_login_refused_with(state))
 }
 
 /// Reads the target of a new connection, and tries again for `PROBE_INTERVAL` if no server answers.
@@ -129,13 +122,13 @@ async fn probe_target(url: &PostgresUrl, stream_lock: &Mutex<()>) -> Result<Targ
         result = run_probe(url, &sql) => result,
         result = pause_stream => result,
     };
-    if let Some(error) = result.as_ref().err().filter(|error| !is_login_refused(error)) {
+    if let Some(error) = result.as_ref().err().filter(|error| !error.is_login_refused()) {
         tracing::warn!("pausing the stream, since a new connection to PostgreSQL failed: {error}");
         if stream_guard.is_none() {
             stream_guard = Some(stream_lock.lock().await);
         }
         let deadline = Instant::now() + PROBE_INTERVAL;
-        while result.as_ref().is_err_and(|error| !is_login_refused(error)) && Instant::now() < deadline {
+        while result.as_ref().is_err_and(|error| !error.is_login_refused()) && Instant::now() < deadline {
             tokio::time::sleep(PROBE_RETRY_DELAY).await;
             result = run_probe(url, &sql).await;
         }

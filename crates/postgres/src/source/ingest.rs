@@ -709,7 +709,7 @@ impl Ingest<'_> {
         }
         if position <= head_position + DEPLOY_POSITION_COUNT {
             let message = format!("a commit starts at {}, which the log has passed", format_lsn(commit.start_lsn));
-            return Err(Reload { message, surviving_lsn: self.active.anchor.map_or(0, |anchor| anchor.end_lsn) });
+            return Err(Reload::after_possible_loss(message));
         }
         if kind.is_streamed && !kind.has_rows && !self.active.get_stream_mut().is_adopted() {
             // It cannot become the session's first anchor, and has no writes to apply. The next commit covers its LSN.

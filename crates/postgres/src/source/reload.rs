@@ -35,7 +35,7 @@ impl Ingest<'_> {
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         let mut schema = self.get_deployed_schema();
         // The first attempt of an interrupted reload has stored what `reload` shows.
-        let may_lack_commits = self.is_new_run() || snapshot.is_some() && reload.suggests_loss();
+        let may_lack_commits = self.is_new_run() || snapshot.is_some() && reload.suggests_loss;
         if may_lack_commits {
             self.record_proof(&mut schema, snapshot.as_ref(), proof);
         }
@@ -47,9 +47,9 @@ impl Ingest<'_> {
         self.active.is_origin_changed = true;
         let has_forked = std::mem::replace(&mut self.active.has_forked, true);
         let Some(deployed) = self.replica.get_application().cloned() else { return };
-        let position = snapshot.as_ref().map_or(head.position, |snapshot| {
-            let estimated_position = reload.surviving_lsn.saturating_add(snapshot.lsn_offset);
-            estimated_position.max(proof.surviving_position).max(snapshot.position).min(head.position)
+        // Discarding a commit that the database still has could restore access that it has revoked.
+        let position = snapshot.as_ref().zip(proof.divergence_lsn).map_or(head.position, |(snapshot, lsn)| {
+            (lsn + snapshot.lsn_offset).max(proof.surviving_position).max(snapshot.position).min(head.position)
         });
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
@@ -81,7 +81,7 @@ impl Ingest<'_> {
     /// Returns the anchors to look for in the server's WAL before `reload`, the newest first. A server that has not restarted
     /// needs no proof, unless `reload` suggests a loss.
     pub fn list_anchors_to_prove(&self, reload: Option<&Reload>) -> Vec<PastAnchor> {
-        if !self.is_new_run() && !reload.is_some_and(Reload::suggests_loss) {
+        if !self.is_new_run() && !reload.is_some_and(|reload| reload.suggests_loss) {
             return Vec::new();
         }
         self.active.past_anchors.list_anchors(self.writer, self.replica, self.active.anchor)

@@ -340,7 +340,8 @@ impl Tables {
         let is_served = |name: &String| {
             deployed.get_query(name).is_ok() || deployed.get_schema().waiting_queries.contains_key(name)
         };
-        let refused_names = self.mappings.current.list_refused_names().into_iter();
+        let refused_queries = self.mappings.current.application.list_refused_queries().iter();
+        let refused_names = refused_queries.filter(|it| !it.is_awaiting_finalization()).map(|it| it.name.clone());
         let locked_names = self.mappings.current.list_locked_names();
         refused_names
             .filter(|name| (self.is_refusal_delayed || locked_names.contains(name)) && is_served(name))
@@ -358,9 +359,10 @@ impl Tables {
     ) -> Schema {
         let (application, wait_reasons) = (&self.mappings.current.application, self.list_waiting_queries());
         let has_changed = |query: &&Arc<Query>| {
-            application.get_query_by_fingerprint(query.fingerprint).is_none()
-                || wait_reasons.contains_key(&query.name)
-                || schema.definitions != old_schema.definitions && query.list_dependencies().next().is_some()
+            let Some(newer) = application.get_query_by_fingerprint(query.fingerprint) else { return true };
+            let mut guards = newer.guard.iter().zip(&query.guard);
+            let has_same_plan = newer.has_same_plan(query) && guards.all(|(new, old)| new.has_same_plan(old));
+            wait_reasons.contains_key(&query.name) || schema.definitions != old_schema.definitions && !has_same_plan
         };
         let queries = deployed.list_queries().iter().filter(has_changed);
         let read_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();

@@ -1,0 +1,15 @@
+# T1802: a reload rewound past a revocation that PostgreSQL still had
+
+**Found by** an independent model that tested the clients' access control. `540a432` has it too.
+
+**Symptom.** The URL led to another cluster with the same data, as after a dump and restore. During the reload, users got rows of a project that they had left a minute earlier, at first without `stale`.
+
+**Cause.** The log forked at an estimate of the last surviving commit: the snapshot for another system identifier, and the slot for a restored disk. Queries served that old state,
+and gateways count any version of a later timeline as newer than their last probe.
+
+**Fix.** The log discards only what `WalProof` shows to be lost: it forks at the divergence, and without one at its head. The estimate is deleted.
+Keeping it and making every table wait was rejected: new tabs would get no result during the reload, and engines would rewind for nothing.
+
+**Test.** `restore_no_deleted_row_during_the_reload_from_another_cluster`.
+
+**Cost.** Clients keep the lost commits between the newest proven anchor and the divergence until the snapshot arrives, and all of them if the WAL cannot be read. No wait for them is confirmed.
