@@ -11,9 +11,12 @@ use crate::recorder::{Rows, convert_rows};
 
 const SETTINGS: [(&str, &str); 3] = [("wal_level", "logical"), ("wal_keep_size", "1GB"), ("shared_buffers", "32MB")];
 
-/// Forces a reload that creates a slot. The source must be paused.
-pub const DROP_SLOT_SQL: &str = "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots;
-    SELECT pg_drop_replication_slot('livejoin')";
+/// Forces a reload that creates a slot. A running source may take the slot again before it is dropped.
+pub const DROP_SLOT_SQL: &str = "DO $$ BEGIN LOOP BEGIN
+    PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = 'livejoin';
+    PERFORM pg_sleep(0.005), pg_drop_replication_slot('livejoin');
+    EXIT;
+    EXCEPTION WHEN object_in_use THEN END; END LOOP; END $$";
 
 pub struct Database {
     pub server: TestPostgres,

@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::cluster::{
     Cluster, SMALL_CLUSTER, create_application, create_command, get_text, pause_process, send_signal,
 };
-use crate::database::{Database, query_integer, try_connect};
+use crate::database::{DROP_SLOT_SQL, Database, query_integer, try_connect};
 use crate::snapshot_races::OpenTransaction;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -39,7 +39,6 @@ const MANY_ROWS_SQL: &str = "INSERT INTO items SELECT id, 1, 'open', (
         SELECT string_agg(encode(sha512(int8send(id * 100 + part)), 'base64'), '') FROM generate_series(1, 16) part)
     FROM generate_series(1::bigint, 80000) id";
 
-const RELOAD_SQL: &str = "DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items";
 const COPY_SQL: &str = "ALTER TYPE state RENAME VALUE 'open' TO 'active'";
 const CATALOG_READ_SQL: &str = "ALTER TABLE items ADD note text";
 const RECONNECT_SQL: &str =
@@ -64,17 +63,17 @@ struct Case {
     fault: Fault,
 }
 
-/// Returns each kind of statement after which a backend has a transaction, a lock or a stream. `faults` alternate.
-fn list_source_cases(faults: [Fault; 2]) -> Vec<Case> {
+/// Returns each kind of statement after which a backend has a transaction, a lock or a stream.
+fn list_source_cases(fault: Fault) -> Vec<Case> {
     let cases: [(&str, &str, &[&str]); 14] = [
         (SMALL_ROWS_SQL, CATALOG_READ_SQL, &["BEGIN ISOLATION", "DECLARE catalog"]),
         (SMALL_ROWS_SQL, CATALOG_READ_SQL, &["BEGIN ISOLATION", "pg_get_viewdef"]),
         (SMALL_ROWS_SQL, RECONNECT_SQL, &["CREATE TEMPORARY VIEW"]),
-        (SMALL_ROWS_SQL, RELOAD_SQL, &["CREATE_REPLICATION_SLOT"]),
-        (SMALL_ROWS_SQL, RELOAD_SQL, &["pg_export_snapshot", "pg_get_viewdef"]),
-        (SMALL_ROWS_SQL, RELOAD_SQL, &["DECLARE snapshot"]),
-        (LARGE_ROWS_SQL, RELOAD_SQL, &["FROM snapshot"]),
-        (SMALL_ROWS_SQL, RELOAD_SQL, &["CLOSE snapshot"]),
+        (SMALL_ROWS_SQL, DROP_SLOT_SQL, &["CREATE_REPLICATION_SLOT"]),
+        (SMALL_ROWS_SQL, DROP_SLOT_SQL, &["pg_export_snapshot", "pg_get_viewdef"]),
+        (SMALL_ROWS_SQL, DROP_SLOT_SQL, &["DECLARE snapshot"]),
+        (LARGE_ROWS_SQL, DROP_SLOT_SQL, &["FROM snapshot"]),
+        (SMALL_ROWS_SQL, DROP_SLOT_SQL, &["CLOSE snapshot"]),
         (SMALL_ROWS_SQL, COPY_SQL, &["DECLARE snapshot"]),
         (SMALL_ROWS_SQL, COPY_SQL, &["FROM snapshot"]),
         (SMALL_ROWS_SQL, COPY_SQL, &["FROM snapshot", "pg_blocking_pids"]),
@@ -82,8 +81,7 @@ fn list_source_cases(faults: [Fault; 2]) -> Vec<Case> {
         (SMALL_ROWS_SQL, RECONNECT_SQL, &["START_REPLICATION"]),
         (SMALL_ROWS_SQL, "INSERT INTO items VALUES (0)", &["EXECUTE read_fingerprint"]),
     ];
-    let create_case = |((rows_sql, trigger_sql, statements), fault)| Case { rows_sql, trigger_sql, statements, fault };
-    cases.into_iter().zip(faults.into_iter().cycle()).map(create_case).collect()
+    cases.map(|(rows_sql, trigger_sql, statements)| Case { rows_sql, trigger_sql, statements, fault }).to_vec()
 }
 
 #[derive(Default)]
@@ -238,7 +236,7 @@ fn start_cases(cases: Vec<Case>) -> (Vec<Fixture>, TestPostgres) {
     let cases = Vec::from_iter(cases.into_iter().enumerate());
     let mut fixtures = Vec::from_iter(cases.chunks(4).flat_map(|chunk| map_concurrently(chunk, start_fixture)));
     // A slot's creation would wait until the write transactions of the other cases have expired.
-    let (reloads, others): (Vec<_>, Vec<_>) = fixtures.iter_mut().partition(|it| it.case.trigger_sql == RELOAD_SQL);
+    let (reloads, others): (Vec<_>, Vec<_>) = fixtures.iter_mut().partition(|it| it.case.trigger_sql == DROP_SLOT_SQL);
     for group in [reloads, others] {
         map_concurrently(group, Fixture::inject_fault);
     }
@@ -256,10 +254,19 @@ fn check_fast_shutdown(server: &TestPostgres) {
     }
 }
 
-#[test]
-fn alter_a_table_beside_a_paused_or_lost_source() {
-    let (mut fixtures, _server) = start_cases(list_source_cases([Fault::PauseSource, Fault::DropTraffic]));
+fn check_migrations(fault: Fault) {
+    let (mut fixtures, _server) = start_cases(list_source_cases(fault));
     map_concurrently(&mut fixtures, |fixture| fixture.check_migration(true));
+}
+
+#[test]
+fn alter_a_table_beside_a_paused_source() {
+    check_migrations(Fault::PauseSource);
+}
+
+#[test]
+fn alter_a_table_beside_a_lost_source() {
+    check_migrations(Fault::DropTraffic);
 }
 
 /// Returns an address whose connections continue to the Unix socket `path`.
@@ -295,7 +302,7 @@ fn alter_a_table_beside_a_paused_source_on_a_unix_socket() {
     let port = query_integer(&mut server.connect(), "SHOW port");
     let address = start_unix_forwarder(directory.path().join(format!(".s.PGSQL.{port}")));
     let (rows_sql, statements) = (LARGE_ROWS_SQL, &["FROM snapshot"]);
-    let case = Case { rows_sql, trigger_sql: RELOAD_SQL, statements, fault: Fault::PauseSource };
+    let case = Case { rows_sql, trigger_sql: DROP_SLOT_SQL, statements, fault: Fault::PauseSource };
     let mut fixture = Fixture::start(case, "unix", address, &server);
     fixture.inject_fault();
     // A backend that blocks within its lease keeps its locks for any time, so the timeout below is no race.
@@ -308,8 +315,22 @@ fn alter_a_table_beside_a_paused_source_on_a_unix_socket() {
 }
 
 #[test]
-fn shut_down_postgres_beside_a_paused_or_lost_source() {
-    let (_fixtures, server) = start_cases(list_source_cases([Fault::DropTraffic, Fault::PauseSource]));
+fn shut_down_postgres_beside_a_paused_source() {
+    let (_fixtures, server) = start_cases(list_source_cases(Fault::PauseSource));
+    check_fast_shutdown(&server);
+}
+
+#[test]
+fn shut_down_postgres_beside_a_lost_source() {
+    let (_fixtures, server) = start_cases(list_source_cases(Fault::DropTraffic));
+    check_fast_shutdown(&server);
+}
+
+/// The sources keep running, so the migrations end none of the waits of the shutdown.
+#[test]
+fn alter_a_table_and_shut_down_postgres_beside_a_log_that_stops_after_each_statement() {
+    let (mut fixtures, server) = start_cases(list_source_cases(Fault::PauseLog));
+    map_concurrently(&mut fixtures, |fixture| fixture.check_migration(false));
     check_fast_shutdown(&server);
 }
 
@@ -318,7 +339,7 @@ fn alter_a_table_and_shut_down_postgres_beside_a_full_log() {
     let create_case =
         |rows_sql, trigger_sql, statements| Case { rows_sql, trigger_sql, statements, fault: Fault::PauseLog };
     let (mut fixtures, server) = start_cases(vec![
-        create_case(MANY_ROWS_SQL, RELOAD_SQL, &["DECLARE snapshot"]),
+        create_case(MANY_ROWS_SQL, DROP_SLOT_SQL, &["DECLARE snapshot"]),
         create_case(MANY_ROWS_SQL, COPY_SQL, &["DECLARE snapshot"]),
         create_case(SMALL_ROWS_SQL, "TRUNCATE items", &["EXECUTE read_fingerprint"]),
     ]);

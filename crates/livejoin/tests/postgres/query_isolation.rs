@@ -1,4 +1,4 @@
-//! A lock or a migration delays only the queries that depend on its object, and no unchanged table is copied.
+//! A lock, a migration or a shortage of connections delays only the queries that depend on it, and no unchanged table is copied.
 
 use std::fs;
 use std::process::{Child, Stdio};
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use livejoin_test_postgres::postgres::Client;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, write_query};
-use crate::database::{Database, query_integer, query_rows};
+use crate::database::{Database, query_integer, query_rows, try_connect};
 use crate::recorder::Recorder;
 use crate::snapshot_races::OpenTransaction;
 
@@ -32,6 +32,10 @@ const BOARD_QUERY: &str = "SELECT id, title, name, label FROM board";
 
 /// Far above the time of a delivery on an idle machine, and far below `--migration-timeout`.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A busy machine can delay any one delivery, so a case has to keep this limit in one of `ATTEMPT_COUNT_MAX` attempts.
+const PROMISED_DELAY_MAX: Duration = Duration::from_secs(2);
+const ATTEMPT_COUNT_MAX: usize = 8;
 
 /// What the source does while the board is unavailable.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +72,8 @@ impl Fixture {
         Self { users, board, cluster, client: database.server.connect(), database, deploy_count: 0 }
     }
 
-    fn check_users_are_live(&mut self, description: &str) {
+    /// Returns the delay of one commit.
+    fn check_users_are_live(&mut self, description: &str) -> Duration {
         let started_at = Instant::now();
         self.client.batch_execute("UPDATE users SET name = name || '.'").unwrap();
         let expected_rows = query_rows(&mut self.client, USERS_QUERY);
@@ -76,6 +81,7 @@ impl Fixture {
             assert!(started_at.elapsed() < DELIVERY_TIMEOUT, "an unrelated query waits for {description}");
             self.users.get_rows() == expected_rows
         });
+        started_at.elapsed()
     }
 
     /// Returns the command of a deploy.
@@ -107,15 +113,20 @@ impl Fixture {
         end_fault: impl Fn(&mut Self, T),
     ) {
         for event in [Event::None, Event::Restart, Event::Deploy] {
-            let (fault, description) = (start_fault(self), format!("{description} and {event:?}"));
-            self.check_users_are_live(&description);
-            let deploy = self.cause_event(event);
-            (0..2).for_each(|_| self.check_users_are_live(&description));
-            end_fault(self, fault);
-            deploy.into_iter().for_each(|mut deploy| _ = deploy.wait().unwrap());
-            self.check_users_are_live(&description);
-            self.board.wait_for_rows(&self.cluster, &query_rows(&mut self.client, BOARD_QUERY));
-            assert_eq!((self.cluster.count_copies(), self.users.get_reset_count()), (1, 0), "{description}");
+            let description = format!("{description} and {event:?}");
+            let mut delays = Vec::new();
+            while delays.last().is_none_or(|delay| *delay > PROMISED_DELAY_MAX) {
+                assert!(delays.len() < ATTEMPT_COUNT_MAX, "an unrelated query took {delays:?} beside {description}");
+                let fault = start_fault(self);
+                let mut delay = self.check_users_are_live(&description);
+                let deploy = self.cause_event(event);
+                (0..2).for_each(|_| delay = delay.max(self.check_users_are_live(&description)));
+                end_fault(self, fault);
+                deploy.into_iter().for_each(|mut deploy| _ = deploy.wait().unwrap());
+                delays.push(delay.max(self.check_users_are_live(&description)));
+                self.board.wait_for_rows(&self.cluster, &query_rows(&mut self.client, BOARD_QUERY));
+                assert_eq!((self.cluster.count_copies(), self.users.get_reset_count()), (1, 0), "{description}");
+            }
         }
     }
 
@@ -156,7 +167,7 @@ fn delay_no_query_for_the_memberships_of_other_roles() {
         fixture.check_users_are_live("the first results");
         let wait_count = count_waits(&fixture.cluster);
         fixture.database.execute("GRANT analysts TO analyst; REVOKE analysts FROM analyst");
-        (0..2).for_each(|_| fixture.check_users_are_live("a membership of another role"));
+        (0..2).for_each(|_| _ = fixture.check_users_are_live("a membership of another role"));
         count_waits(&fixture.cluster) == wait_count
     });
     assert!(has_attempt_without_wait);
@@ -199,4 +210,16 @@ fn keep_the_tables_of_a_query_that_has_failed() {
         };
         fixture.check_fault(migration, break_query, |fixture, ()| fixture.database.execute(repair));
     }
+}
+
+/// A restarted source has only the connections that its predecessor has freed.
+#[test]
+fn deliver_while_the_application_has_every_other_connection() {
+    let mut fixture = Fixture::start("1h");
+    let take_connections = |fixture: &mut Fixture| {
+        let url = fixture.database.server.get_url();
+        Vec::from_iter(std::iter::from_fn(|| try_connect(&url)))
+    };
+    fixture.check_fault("a shortage of connections", take_connections, |_, clients| drop(clients));
+    assert_eq!(fixture.board.get_reset_count(), 0);
 }
