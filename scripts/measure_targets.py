@@ -46,8 +46,8 @@ SCENARIOS = {
     "churn-surge": Scenario(0.1, 0, 50, "--fault 5s:surge:churn:10:30s"),
     "rolling-restart": Scenario(0.1, 0, 120, "--fault 1s:rolling-restart"),
     "upgrade": Scenario(0.1, 0, 170, "--fault 1s:upgrade:{next_binary}"),
-    "postgres": Scenario(0.3, 0, 15, "--upstream postgres"),
-    "postgres-failover": Scenario(0.05, 0, 20, "--upstream postgres --fault 5s:failover:0s"),
+    "postgres": Scenario(0.3, 0.1, 20, "--upstream postgres"),
+    "postgres-failover": Scenario(0.1, 0.1, 25, "--upstream postgres --fault 5s:failover:0s"),
 }
 
 # Each label has a path in the JSON report, and a divisor that converts its unit.

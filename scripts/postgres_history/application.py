@@ -16,9 +16,10 @@ SCHEMA = """
 CREATE ROLE subscriber;
 CREATE TABLE teams (id int PRIMARY KEY, name text NOT NULL);
 CREATE TABLE members (user_id int, team_id int, PRIMARY KEY (user_id, team_id));
-CREATE TABLE issues (id int PRIMARY KEY, team_id int NOT NULL, assignee_id int, priority int NOT NULL, unread int);
+CREATE TABLE issues (id int PRIMARY KEY, team_id int NOT NULL, assignee_id int, priority int NOT NULL, unread int,
+  note int);
 CREATE TABLE labels (issue_id int, label_id int, PRIMARY KEY (issue_id, label_id));
-CREATE TABLE comments (id int PRIMARY KEY, issue_id int NOT NULL, amount int NOT NULL, body text NOT NULL);
+CREATE TABLE comments (id int PRIMARY KEY, issue_id int NOT NULL, amount int NOT NULL, body text NOT NULL, note int);
 CREATE TABLE documents (id bytea PRIMARY KEY, team_id int NOT NULL, level int NOT NULL, content bytea);
 -- No query reads this table. It tells the model about DDL, which logical decoding omits.
 CREATE TABLE migrations (id serial PRIMARY KEY, kind text NOT NULL, argument int NOT NULL);
@@ -71,6 +72,16 @@ SELECT i.id, i.priority, i.assignee_id FROM issues i WHERE i.team_id = :team_id 
     "documents": "SELECT id, team_id, level, content FROM documents ORDER BY id DESC",
     "documents_after": "SELECT id, content FROM documents WHERE id > :after ORDER BY id LIMIT 3",
 }
+# A deploy adds one of these in place of the previous one. Most read a further column, for which a table is copied.
+ADDED_QUERIES = [
+    "SELECT count(*) FROM teams",
+    "SELECT id, note FROM issues WHERE team_id = :team_id",
+    "SELECT id, note FROM comments WHERE issue_id = :issue_id",
+]
+
+
+def format_queries(queries: dict[str, str]) -> str:
+    return "".join(f"-- name: {name}\n{text};\n" for name, text in queries.items())
 
 
 def choose_skewed(generator: random.Random, count: int) -> int:

@@ -7,10 +7,10 @@ import contextlib
 import hmac
 import json
 import os
+import random
 import secrets
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Awaitable, Callable
@@ -19,10 +19,13 @@ from typing import Any
 
 import aiohttp
 import application
+import network
 import psycopg  # type: ignore[import-not-found, unused-ignore]
 
 WAIT_TIMEOUT_S = 180
-ROLES = ("log", "primary", "engine", "gateway")
+# Neither a source nor a writer connects to it.
+PRIVATE_PORT = 5434
+ROLES = tuple(network.NODE_COUNTS)
 
 
 async def wait_until(description: str, condition: Callable[[], Awaitable[Any]]) -> None:
@@ -41,10 +44,10 @@ class Database:
 
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options, self.directory = options, directory
-        with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-            self.ports = [first.getsockname()[1], second.getsockname()[1]]
-        self.has_standby = "failover" in options.faults
-        hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports[: 1 + self.has_standby])
+        self.ports = [5432, 5433]
+        self.synchronizes_slots = "failover" in options.faults
+        has_standby = self.synchronizes_slots or "lossy_failover" in options.faults
+        hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports[: 1 + has_standby])
         self.url = f"postgresql://postgres@{hosts}/postgres?target_session_attrs=read-write"
 
     async def run_program(self, name: str, *arguments: str) -> None:
@@ -60,14 +63,14 @@ class Database:
             cursor = await connection.execute(statement)
             return await cursor.fetchall() if cursor.description else None
 
-    async def start_server(self, port: int) -> None:
+    async def start_server(self, port: int, is_private: bool = False) -> None:
         settings = ["wal_level=logical", "unix_socket_directories=", "fsync=off", *self.options.postgres_setting]
-        settings += ["sync_replication_slots=on", "hot_standby_feedback=on"] * self.has_standby
-        arguments = " ".join([f"-p {port}", *(f"-c {setting}" for setting in settings)])
+        settings += ["sync_replication_slots=on", "hot_standby_feedback=on"] * self.synchronizes_slots
+        arguments = " ".join([f"-p {PRIVATE_PORT if is_private else port}", *(f"-c {setting}" for setting in settings)])
         await self.run_program("pg_ctl", "-D", str(port), "-l", f"{port}.log", "-o", arguments, "start")
 
-    async def stop_server(self, port: int) -> None:
-        await self.run_program("pg_ctl", "-D", str(port), "-m", "immediate", "stop")
+    async def stop_server(self, port: int, mode: str = "immediate") -> None:
+        await self.run_program("pg_ctl", "-D", str(port), "-m", mode, "stop")
 
     async def create_primary(self) -> None:
         self.directory.mkdir()
@@ -75,17 +78,20 @@ class Database:
         await self.run_program("initdb", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync", str(self.ports[0]))
         await self.start_server(self.ports[0])
         await self.run_sql(application.SCHEMA)
-        flags = ", false, false, true" * self.has_standby
-        await self.run_sql(f"SELECT pg_create_logical_replication_slot('model', 'test_decoding'{flags})")
+        await self.create_model_slot(self.ports[0])
         await self.run_sql(application.INITIAL_ROWS)
 
-    async def create_standby(self) -> None:
+    async def create_model_slot(self, port: int) -> None:
+        flags = ", false, false, true" * self.synchronizes_slots
+        await self.run_sql(f"SELECT pg_create_logical_replication_slot('model', 'test_decoding'{flags})", port)
+
+    async def create_standby(self, delays_slots: bool) -> None:
         primary_port, port = self.ports
         shutil.rmtree(self.directory / str(port), ignore_errors=True)
         url = f"postgresql://postgres@127.0.0.1:{primary_port}/postgres"
         await self.run_program("pg_basebackup", "-RCN", "-S", "standby", "-c", "fast", "-d", url, "-D", str(port))
         await self.start_server(port)
-        for server_port, names in ((port, ""), (primary_port, "standby")):
+        for server_port, names in ((port, ""), (primary_port, "standby" * delays_slots)) * self.synchronizes_slots:
             await self.run_sql(f"ALTER SYSTEM SET synchronized_standby_slots = '{names}'", server_port)
             await self.run_sql("SELECT pg_reload_conf()", server_port)
 
@@ -97,6 +103,19 @@ class Database:
         await self.stop_server(self.ports[0])
         self.ports.reverse()
         await self.run_program("pg_ctl", "-D", str(self.ports[0]), "promote")
+
+    async def promote_stopped_standby(self) -> int:
+        """Returns the LSN at which it has left the history of the stopped primary. It stays stopped."""
+        self.ports.reverse()
+        directory = self.directory / str(self.ports[0])
+        await self.start_server(self.ports[0], is_private=True)
+        await self.run_program("pg_ctl", "-D", directory.name, "promote")
+        query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'model'"
+        await self.run_sql(query, PRIVATE_PORT)
+        await self.create_model_slot(PRIVATE_PORT)
+        await self.stop_server(self.ports[0], "fast")
+        high, low = max(directory.glob("pg_wal/*.history")).read_text().strip().splitlines()[-1].split()[1].split("/")
+        return int(high, 16) << 32 | int(low, 16)
 
     async def stop_servers(self) -> None:
         for port in self.ports:
@@ -125,14 +144,21 @@ class Cluster:
     def get_nodes(self, role: str) -> list[dict[str, Any]]:
         return [node for node in self.read_manifest()["nodes"] if node["role"] == role]
 
+    def set_binary(self, node_name: str, binary: Path) -> None:
+        """Applies from the node's next start on."""
+        path = (self.directory / "launchers" / node_name).resolve()
+        network.write_launcher(path, node_name, binary)
+        (self.directory / "upgrades" / node_name).symlink_to(path)
+
     async def start_nodes(self, url: str) -> None:
-        for name in ("app", "upgrades"):
+        for name in ("app", "upgrades", "launchers"):
             (self.directory / name).mkdir()
-        queries = "".join(f"-- name: {name}\n{text};\n" for name, text in application.QUERIES.items())
-        (self.directory / "app/queries.sql").write_text(queries)
+        for name in network.NODE_NAMES:
+            self.set_binary(name, self.options.binary)
+        (self.directory / "app/queries.sql").write_text(application.format_queries(application.QUERIES))
         (self.directory / "app/livejoin.toml").write_text(application.CONFIGURATION)
         command = [self.options.binary.resolve(), "up", "--app=app", "--port=0", f"--postgres={url}", "--zones=3"]
-        command += ["--engines=3", "--gateways=2", "--upgrade-dir=upgrades", *self.options.up_arg]
+        command += ["--engines=3", "--gateways=2", "--upgrade-dir=upgrades", "--log-format=json", *self.options.up_arg]
         with (self.directory / "up.log").open("wb") as log:
             self.supervisor = subprocess.Popen(  # noqa: ASYNC220
                 command, cwd=self.directory, env=self.environment, stdout=log, stderr=log, start_new_session=True
@@ -179,8 +205,17 @@ class Cluster:
             await self.pause_node(node, 0.1)
             await asyncio.sleep(0.002)
 
+    async def partition_node(self, node: dict[str, Any], database_ports: list[int], generator: random.Random) -> None:
+        """Cuts the node off from the other nodes, and a source instead or also from PostgreSQL. Clients still reach it."""
+        urls = [node["http_url"], *self.read_manifest()["gateway_urls"]]
+        client_condition = f"tcp sport != {{ {', '.join({url.rsplit(':', 1)[1] for url in urls})} }}"
+        ports = f"{{ {', '.join(map(str, database_ports))} }}"
+        conditions = [client_condition, f"tcp dport {ports}", f"{client_condition} tcp dport != {ports}"]
+        condition = generator.choice(conditions) if node["role"] == "primary" else client_condition
+        await network.drop_packets(node["name"], condition, generator.random() < 0.3, generator.choice([1, 3, 7, 12]))
+
     async def upgrade_node(self, node: dict[str, Any]) -> None:
-        (self.directory / "upgrades" / node["name"]).symlink_to(self.options.next_binary.resolve())
+        self.set_binary(node["name"], self.options.next_binary)
         await self.restart_node(node, signal.SIGTERM)
         await wait_until("status --check", lambda: self.run_command("status", "--check"))
 

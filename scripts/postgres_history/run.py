@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Records clients of a cluster that follows PostgreSQL under faults, and checks every result at every version.
 
-The expected results come from a second replication slot, with `test_decoding`. Needs root, and the packages aiohttp,
-psycopg and zstandard. The fault `failover` needs PostgreSQL 17 or later. Exits with status 1 after a violation.
+The expected results come from a second replication slot, with `test_decoding`. Needs root, nftables, and the packages
+aiohttp, psycopg and zstandard. The fault `failover` needs PostgreSQL 17 or later. Exits with status 1 after a violation.
 """
 
 import argparse
@@ -23,12 +23,17 @@ from typing import Any
 import aiohttp
 import application
 import psycopg  # type: ignore[import-not-found, unused-ignore]
+from branches import Branch, VersionMap
 from check import Event, Recording, check_recording
-from cluster import ROLES, WAIT_TIMEOUT_S, Cluster, Database, wait_until
+from cluster import PRIVATE_PORT, ROLES, WAIT_TIMEOUT_S, Cluster, Database, wait_until
+from network import enter_network_namespace
 from tab import Observation, Subscription, Tab, create_view
 
-NODE_FAULTS = [f"{action}:{role}" for action in ("kill", "pause", "throttle", "terminate") for role in ROLES]
-DATABASE_FAULTS = ["terminate_sender", "crash_database", "reload"]
+NODE_FAULTS = [
+    f"{action}:{role}" for action in ("kill", "pause", "throttle", "terminate", "partition") for role in ROLES
+]
+DATABASE_FAULTS = ["terminate_sender", "crash_database", "reload", "lossy_failover"]
+STALL_POLL_INTERVAL_S = 0.01
 METRIC_PATTERN = re.compile(
     r"^livejoin_(\w*(?:reloads|table_copies|standbys|gateway_views|standby_views|violations|broken_chains)\w*)\S* (\S+)$",
     re.MULTILINE,
@@ -41,25 +46,29 @@ class Run:
         self.database = Database(options, options.output_directory / "postgres")
         self.cluster = Cluster(options, options.output_directory, http)
         self.generator = random.Random(options.seed)
-        self.changes_path = options.output_directory / "changes.txt"
+        self.recording.branches.append(Branch(options.output_directory / "changes-0.txt"))
         self.decoded_position = 0
+        self.decoding_lock = asyncio.Lock()
+        # Each has the index of its branch, a transaction id and its `sync_version`.
+        self.confirmations: list[tuple[int, int, list[int]]] = []
         self.is_writing = True
 
-    async def record_event(self, name: str, action: Awaitable[Any]) -> None:
+    async def record_event(self, name: str, action: Awaitable[Any], gateway_url: str | None = None) -> None:
         start_time = time.monotonic()
         try:
             await action
         finally:
-            self.recording.events.append(Event(name, start_time, time.monotonic()))
+            self.recording.events.append(Event(name, start_time, time.monotonic(), gateway_url))
             print(time.strftime("%T"), name, f"{time.monotonic() - start_time:.1f} s", file=sys.stderr)
 
     async def commit_transaction(self, connection: Any, statements: str) -> int:
+        branch = self.recording.branches[-1]
         cursor = await connection.execute(f"BEGIN; {statements}; SELECT txid_current()")
         while cursor.nextset():
             pass
         [(transaction_id,)] = await cursor.fetchall()
         await connection.execute("COMMIT")
-        self.recording.acknowledgement_times[transaction_id] = time.monotonic()
+        branch.acknowledgement_times[transaction_id] = time.monotonic()
         return int(transaction_id)
 
     async def repeat_step(self, step: Callable[[Any], Awaitable[None]], interval_s: float) -> None:
@@ -94,17 +103,22 @@ class Run:
         """Commits `statements` with a mutation id, and returns the `sync_version` of a source that confirms it."""
         mutation_id = uuid.uuid4()
         message = f"SELECT pg_logical_emit_message(true, 'livejoin.mutation', '{mutation_id}')"
+        branch_index = len(self.recording.branches) - 1
         transaction_id = await self.commit_transaction(connection, f"{message}; {statements}")
         for url in self.cluster.read_manifest()["primary_urls"]:
             if text := await self.cluster.fetch_text(f"{url}/v1/status?mutation_id={mutation_id}"):
                 version: list[int] = json.loads(text)["sync_version"]
-                self.recording.confirmed_positions[transaction_id] = version[1]
+                self.recording.branches[branch_index].confirmed_versions[transaction_id] = (version[0], version[1])
+                self.confirmations.append((branch_index, transaction_id, version))
                 return version
         return None
 
     async def read_own_write(self, connection: Any) -> None:
-        if not (version := await self.confirm_write(connection, self.create_small_transaction())):
+        if not await self.confirm_write(connection, self.create_small_transaction()):
             return
+        # An earlier commit may have been lost since.
+        confirmation = self.generator.choice([self.confirmations[-1], self.generator.choice(self.confirmations[-30:])])
+        branch_index, transaction_id, version = confirmation
         view = create_view(self.generator, self.generator.randrange(application.USER_COUNT))
         url = self.generator.choice(self.cluster.read_manifest()["gateway_urls"]) + "/v1/query"
         body = {"query": view.query, "params": json.loads(view.params_json), "minimum_version": version}
@@ -117,12 +131,34 @@ class Run:
                 assert answer["version"] >= version, f"answer at {answer['version']} for minimum_version {version}"
                 observation = Observation(tuple(answer["version"]), json.dumps(answer["rows"]), 0, None, None)
                 self.recording.subscriptions.append(Subscription(view, observations=[observation], end_time=0))
+                self.recording.read_writes.append((observation.version, branch_index, transaction_id))
+
+    async def deploy_queries(self, _connection: Any) -> None:
+        queries = application.QUERIES | {"added": self.generator.choice(application.ADDED_QUERIES)}
+        (self.cluster.directory / "app/queries.sql").write_text(application.format_queries(queries))
+
+        async def run_deploy() -> None:
+            is_applied = await self.cluster.run_command("deploy", "--app=app", "--allow-breaking")
+            self.recording.counts["applied deploys" if is_applied else "failed deploys"] += 1
+
+        await self.record_event("deploy", run_deploy())
+
+    async def record_stalls(self) -> None:
+        while True:
+            due_time = time.monotonic() + STALL_POLL_INTERVAL_S
+            await asyncio.sleep(STALL_POLL_INTERVAL_S)
+            if time.monotonic() > due_time + STALL_POLL_INTERVAL_S:
+                self.recording.stalls.append((due_time, time.monotonic()))
 
     async def read_changes(self, connection: Any) -> None:
-        """Appends to `changes_path` before it advances the slot, and skips the commits that a failover repeats."""
+        async with self.decoding_lock:
+            await self.append_changes(connection)
+
+    async def append_changes(self, connection: Any) -> None:
+        """Appends to the newest branch before it advances the slot, and skips the commits that a failover repeats."""
         query = "SELECT (lsn - '0/0')::bigint, data FROM pg_logical_slot_peek_changes('model', NULL, NULL)"
         lines = []
-        with self.changes_path.open("a") as file:
+        with self.recording.branches[-1].changes_path.open("a") as file:
             async with connection.cursor("changes", withhold=True) as cursor:
                 await cursor.execute(query)
                 while rows := await cursor.fetchmany(2000):
@@ -132,7 +168,8 @@ class Run:
                             file.writelines(lines if position > self.decoded_position else [])
                             self.decoded_position, lines = max(self.decoded_position, position), []
         lsn = f"'0/0'::pg_lsn + {self.decoded_position}"
-        await connection.execute(f"SELECT pg_replication_slot_advance('model', {lsn})")
+        slot = f"FROM pg_replication_slots WHERE slot_name = 'model' AND confirmed_flush_lsn < {lsn}"
+        await connection.execute(f"SELECT pg_replication_slot_advance(slot_name, {lsn}) {slot}")
 
     async def drop_slot(self) -> bool:
         slot = "FROM pg_replication_slots WHERE slot_name = 'livejoin'"
@@ -145,6 +182,20 @@ class Run:
         await self.database.stop_server(self.database.ports[0])
         await self.database.start_server(self.database.ports[0])
 
+    async def fail_over_with_loss(self) -> None:
+        """Promotes the stopped standby, once the model has the commits that only the primary had."""
+        database, branches = self.database, self.recording.branches
+        await database.stop_server(database.ports[0])
+        async with self.decoding_lock:
+            await database.start_server(database.ports[0], is_private=True)
+            async with await database.connect(PRIVATE_PORT) as connection:
+                await self.append_changes(connection)
+            await database.stop_server(database.ports[0])
+            self.decoded_position = switch_lsn = await database.promote_stopped_standby()
+            path = self.options.output_directory / f"changes-{len(branches)}.txt"
+            branches.append(await asyncio.to_thread(branches[-1].create_successor, path, switch_lsn, time.time()))
+        await database.start_server(database.ports[0])
+
     async def inject_fault(self, fault: str) -> None:
         action, _, role = fault.partition(":")
         if role:
@@ -153,9 +204,14 @@ class Run:
                 operation = self.cluster.pause_node(node, self.generator.choice([0.5, 2, 5, 9]))
             elif action == "throttle":
                 operation = self.cluster.throttle_node(node, self.generator.choice([5, 15]))
+            elif action == "partition":
+                operation = self.cluster.partition_node(node, self.database.ports, self.generator)
             else:
                 operation = self.cluster.restart_node(node, signal.SIGKILL if action == "kill" else signal.SIGTERM)
-            await self.record_event(f"{action} {role}", operation)
+            is_stalled_gateway = role == "gateway" and action in ("pause", "throttle")
+            urls = self.cluster.read_manifest()["gateway_urls"]
+            url = urls[int(node["name"].removeprefix("gateway-"))] if is_stalled_gateway else None
+            await self.record_event(f"{action} {role}", operation, url)
         elif fault == "terminate_sender":
             query = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = 'livejoin'"
             await self.record_event(fault, self.database.run_sql(query))
@@ -163,18 +219,21 @@ class Run:
             await self.record_event(fault, self.crash_database())
         elif fault == "reload":
             await self.record_event(fault, wait_until("the slot is dropped", self.drop_slot))
+        elif fault == "lossy_failover":
+            await self.record_event("base backup", self.database.create_standby(delays_slots=False))
+            await asyncio.sleep(self.generator.uniform(0, 3))
+            await self.database.stop_server(self.database.ports[1], "fast")
+            await asyncio.sleep(self.generator.uniform(0.2, 4))
+            await self.record_event("reload after a lossy failover", self.fail_over_with_loss())
         elif fault == "failover":
-            await self.database.create_standby()
-            while not await self.database.has_synchronized_slots():
-                # A new standby synchronizes a slot only while that slot advances.
-                if not self.is_writing:
-                    return
-                await asyncio.sleep(0.2)
+            await self.database.create_standby(delays_slots=True)
+            await wait_until("the slots are synchronized", self.database.has_synchronized_slots)
             await asyncio.sleep(self.generator.uniform(0, 5))
             await self.record_event(fault, self.database.promote_standby())
 
     async def inject_faults(self) -> None:
-        while self.is_writing and self.options.faults:
+        deadline = time.monotonic() + self.options.duration
+        while time.monotonic() < deadline and self.options.faults:
             await asyncio.sleep(self.options.fault_interval * self.generator.uniform(0.2, 1.8))
             await self.inject_fault(self.generator.choice(self.options.faults))
 
@@ -214,6 +273,13 @@ class Run:
                     rows = await (await connection.execute(f"SELECT to_json(q) FROM ({query}) q")).fetchall()
                     self.recording.final_results[view] = json.dumps([list(row.values()) for (row,) in rows])
 
+    async def read_version_map(self) -> bool:
+        for url in self.cluster.read_manifest()["primary_urls"]:
+            if text := await self.cluster.fetch_text(f"{url}/v1/status"):
+                log_path = self.cluster.directory / "up.log"
+                self.recording.versions = VersionMap(self.recording.branches, log_path, json.loads(text)["forks"])
+        return self.recording.versions is not None
+
     async def count_metrics(self) -> None:
         for node in self.cluster.read_manifest()["nodes"]:
             for name, value in METRIC_PATTERN.findall(
@@ -233,9 +299,11 @@ class Run:
             clients = [
                 group.create_task(tab.maintain_connection(self.http, urls, self.cluster.sign_token)) for tab in tabs
             ]
+            clients.append(group.create_task(self.record_stalls()))
             steps = {
                 self.write_large: options.large_interval,
                 self.write_migration: options.migration_interval,
+                self.deploy_queries: options.deploy_interval,
                 self.read_own_write: 0.2,
                 self.read_changes: 2,
             }
@@ -243,14 +311,15 @@ class Run:
             writers.append(group.create_task(self.repeat_step(self.write_large, 3 * options.large_interval)))
             if options.next_binary:
                 await self.upgrade_cluster()
-            writers.append(group.create_task(self.inject_faults()))
-            await asyncio.sleep(options.duration)
+            # The writes continue until the last fault has ended: a standby synchronizes a slot only while that advances.
+            await asyncio.gather(self.inject_faults(), asyncio.sleep(options.duration))
             self.is_writing = False
             await asyncio.gather(*writers)
             for tab in tabs:
                 tab.has_churn = False
             await self.wait_for_tabs(tabs)
             await self.count_metrics()
+            await wait_until("a source reports the forks", self.read_version_map)
             for client in clients:
                 client.cancel()
         self.recording.subscriptions += [subscription for tab in tabs for subscription in tab.history]
@@ -281,7 +350,7 @@ def main() -> int:
     parser.add_argument("--tabs", type=int, default=32)
     parser.add_argument("--commit-rate", type=float, default=100, help="small transactions per second")
     parser.add_argument("--duration", type=float, default=90, help="seconds")
-    for name, default_s in (("fault", 6), ("large", 10), ("migration", 10)):
+    for name, default_s in (("fault", 6), ("large", 10), ("migration", 10), ("deploy", 20)):
         parser.add_argument(f"--{name}-interval", type=float, default=default_s, help="mean seconds; 0 for no writes")
     parser.add_argument(
         "--faults",
@@ -292,11 +361,11 @@ def main() -> int:
     parser.add_argument("--large-prefix", default="", help="only the large transactions whose names start with it")
     parser.add_argument("--up-arg", action="append", default=[], help="an argument of `livejoin up`")
     parser.add_argument("--postgres-setting", action="append", default=[], help="NAME=VALUE")
-    run = asyncio.run(record_history(parser.parse_args()))
-    if check_recording(run.recording, run.changes_path):
-        return 0
-    (run.options.output_directory / "recording.pickle").write_bytes(pickle.dumps(run.recording))
-    return 1
+    options = parser.parse_args()
+    enter_network_namespace()
+    recording = asyncio.run(record_history(options)).recording
+    (options.output_directory / "recording.pickle").write_bytes(pickle.dumps(recording))
+    return 0 if check_recording(recording) else 1
 
 
 if __name__ == "__main__":

@@ -15,10 +15,10 @@ from typing import Any, NamedTuple
 
 import aiohttp
 from application import LABEL_COUNT, TEAM_COUNT, USER_COUNT, choose_skewed
+from branches import Version
 from compact import apply_operations, decode_message, encode_base64url
 from model import View
 
-Version = tuple[int, int]
 SILENCE_TIMEOUT_S = 4
 
 
@@ -29,6 +29,7 @@ class Observation(NamedTuple):
     # When the client first learned, since the previous observation, that its rows might be old.
     stale_since: float | None
     reset_reason: str | None
+    gateway_url: str = ""
 
 
 @dataclass
@@ -123,6 +124,7 @@ class Tab:
         self.subscriptions: dict[int, Subscription] = {}
         self.version: Version | None = None
         self.is_stale = False
+        self.gateway_url = ""
         for _ in range(5):
             self.add_subscription()
 
@@ -137,7 +139,8 @@ class Tab:
     ) -> None:
         while True:
             with contextlib.suppress(aiohttp.ClientError, ConnectionError, TimeoutError):
-                request = http.ws_connect(self.generator.choice(urls) + "/v1/live", max_msg_size=0)
+                self.gateway_url = self.generator.choice(urls)
+                request = http.ws_connect(self.gateway_url + "/v1/live", max_msg_size=0)
                 socket = await asyncio.wait_for(request, SILENCE_TIMEOUT_S)
                 try:
                     await socket.send_json({"type": "hello", "token": sign(self.user_id), **self.options})
@@ -222,7 +225,9 @@ class Tab:
                 subscription.apply_result(result)
             rows_json = previous.rows_json if previous and not result else json.dumps([r[1] for r in subscription.rows])
             now = time.monotonic()
-            observation = Observation(version, rows_json, now, subscription.stale_since, result.get("reset"))
+            observation = Observation(
+                version, rows_json, now, subscription.stale_since, result.get("reset"), self.gateway_url
+            )
             subscription.observations.append(observation)
             subscription.is_active = True
             subscription.stale_since = (subscription.stale_since or now) if self.is_stale else None
