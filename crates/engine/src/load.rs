@@ -13,6 +13,9 @@ use crate::replica::EngineReplica;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The rest of a longer gap between two samples is a pause of the process, which less work would not have shortened.
+const SAMPLE_GAP_MAX: Duration = SAMPLE_INTERVAL.saturating_mul(4);
+
 /// The engine is behind if it lacks a record that a log server had reported this many samples ago.
 const BEHIND_SAMPLE_COUNT: usize = 2;
 
@@ -76,7 +79,7 @@ impl LoadMeter {
             match sample.record_unix_time_us.saturating_sub(previous.record_unix_time_us) {
                 // The engine waits for the log, so less work would not help.
                 0 => lost_duration,
-                advance_us => (lost_duration + (sample.sampled_at - previous.sampled_at))
+                advance_us => (lost_duration + SAMPLE_GAP_MAX.min(sample.sampled_at - previous.sampled_at))
                     .saturating_sub(Duration::from_micros(advance_us)),
             }
         });
@@ -151,6 +154,16 @@ mod tests {
     fn report_an_overload_until_the_engine_has_caught_up() {
         let levels = list_levels(|elapsed_ms| Some((elapsed_ms / 2).max((2 * elapsed_ms).saturating_sub(9000))));
         assert_eq!(levels, [Current, Behind, Overloaded, Behind, Recovering, Current]);
+    }
+
+    #[test]
+    fn report_no_overload_for_a_pause_of_an_engine_that_was_behind() {
+        let levels = list_levels(|elapsed_ms| match elapsed_ms {
+            ..1000 => Some(elapsed_ms.saturating_sub(500)),
+            1000..4000 => None,
+            _ => Some(2 * elapsed_ms - 7500),
+        });
+        assert_eq!(levels, [Current, Behind, Recovering, Current]);
     }
 
     #[test]
