@@ -558,7 +558,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T3 | fixed | [a drain omitted an event stream without a first result](T3-drain-of-starting-event-stream.md) |
 | T4 | **open** | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
 | T5 | fixed | [a voter that stopped just after another fell silent could not restart](T5-clean-stop-names-a-silent-witness.md) |
-| T6 | **open** | [a gateway that stops as soon as its replacement is ready moves no tab](T6-drain-misses-a-new-gateway.md) |
+| T6 | fixed | [a gateway that stops as soon as its replacement is ready moves no tab](T6-drain-misses-a-new-gateway.md) |
 | T7 | fixed | [keys never expired between frequent failovers](T7-keys-never-expire.md) |
 | T101 | fixed | [a paused tab painted old rows as `live`](T101-queued-message-after-pause.md) |
 | T102 | fixed | [a committed `mutate` was rejected](T102-round-trip-of-another-mutation.md) |

@@ -21,6 +21,9 @@ const WINDOW_TICK_COUNT: usize = 10;
 /// A connection that is still open this long after it was asked to move is closed. Its tab may be frozen.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A gateway that has just become ready is reported within this time, by gossip and then by a poll.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) struct Drain {
     /// The WebSockets that have not been asked to move.
     waiting_connections: Vec<ConnectionId>,
@@ -29,6 +32,8 @@ pub(crate) struct Drain {
     step_connection_count: usize,
     /// The connection counts of the other ready gateways, by name. `None` until they are first reported.
     pub peer_loads: Option<BTreeMap<String, u64>>,
+    /// Until then, no move starts without a target. `None` before the first tick.
+    peer_deadline: Option<Instant>,
     /// Set one tick after the last connection was closed, so that its close frame is written.
     pub is_finished: bool,
 }
@@ -41,6 +46,7 @@ impl Drain {
             waiting_connections: connections,
             moving_connections: VecDeque::new(),
             peer_loads: (!has_peers).then(BTreeMap::new),
+            peer_deadline: None,
             is_finished: false,
         }
     }
@@ -53,9 +59,16 @@ impl Drain {
         self.moving_connections.drain(..failed_count).map(|(id, _)| id).collect()
     }
 
+    /// For a gateway that has nothing to deliver while it waits.
+    pub fn expire_peer_timeout(&mut self, now: Instant) {
+        self.peer_deadline = Some(now);
+    }
+
     /// Returns the connections that move in this tick, and the name of their target if any gateway is ready.
     pub fn start_moves(&mut self, now: Instant) -> (Vec<ConnectionId>, Option<String>) {
-        let Some(peer_loads) = &mut self.peer_loads else { return Default::default() };
+        let has_timed_out = now >= *self.peer_deadline.get_or_insert(now + PEER_TIMEOUT);
+        let peer_loads = self.peer_loads.as_mut().filter(|loads| !loads.is_empty() || has_timed_out);
+        let Some(peer_loads) = peer_loads else { return Default::default() };
         let free_count = WINDOW_TICK_COUNT * self.step_connection_count - self.moving_connections.len();
         let move_count = self.step_connection_count.min(free_count).min(self.waiting_connections.len());
         let ids = self.waiting_connections.split_off(self.waiting_connections.len() - move_count);
@@ -91,7 +104,6 @@ mod tests {
 
     /// A gateway learns of a ready peer by gossip, and by a poll every 250 ms.
     #[test]
-    #[should_panic(expected = "T6: a drain does not wait for a gateway that has just become ready")]
     fn move_connections_to_a_peer_that_is_reported_just_after_the_start() {
         let (mut connections, now) = (SlotMap::<ConnectionId, ()>::default(), Instant::now());
         let ids = vec![connections.insert(())];

@@ -519,6 +519,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn advance_drain(&mut self) {
         let Some(drain) = &mut self.drain else { return };
         drain.is_finished = self.connections.is_empty();
+        if !self.services.engines.links.is_log_followed(self.services.now) {
+            drain.expire_peer_timeout(self.services.now);
+        }
         let failed_ids = drain.take_failed_moves(|id| self.connections.contains_key(id), self.services.now);
         let (ids, target_name) = drain.start_moves(self.services.now);
         self.close_connections(failed_ids, SHUTDOWN_MESSAGE);

@@ -535,6 +535,8 @@ fn drain_connections_gradually() {
     (0..120).for_each(|_| _ = cluster.open_client());
     cluster.call_gateway(|gateway, network| gateway.start_draining(network));
     assert!(cluster.gateway.check_admission().is_err());
+    // It waits for a peer first.
+    cluster.run_for_ms(2000);
     for expected_count in [70, 20, 0, 0] {
         assert!(!cluster.gateway.is_drained());
         cluster.run_for_ms(100);

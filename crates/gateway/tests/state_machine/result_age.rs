@@ -58,10 +58,11 @@ fn report_an_event_stream_as_stale_from_the_age_of_its_rows_until_the_next_resul
 #[test]
 fn drain_an_event_stream_that_awaits_its_first_result() {
     let mut cluster = Cluster::start();
-    set_fetch_duration_ms(&mut cluster, 1000);
+    // The drain waits 2 s for a peer.
+    set_fetch_duration_ms(&mut cluster, 3000);
     let client = add_event_stream(&mut cluster);
     cluster.call_gateway(|gateway, network| gateway.start_draining(network));
-    cluster.run_for_ms(2000);
+    cluster.run_for_ms(4000);
     assert!(matches!(cluster.clients[client].termination, Some(Termination::Reconnect(_))));
     assert!(cluster.gateway.is_drained());
 }
