@@ -82,6 +82,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Result rows in the gateway](gateway-result-cache.md)
 - [Staleness, suspension and leaving a gateway](freshness.md)
 - [Measuring age by round trips](round-trip-age.md)
+- [A reader compares log servers before it leaves one](comparing-log-servers.md)
 - [The TypeScript client](typescript-client.md)
 - [A client's rows carry their claims and their version](client-row-validity.md)
 - [Optimistic writes](optimistic-writes.md), with V7 and V8

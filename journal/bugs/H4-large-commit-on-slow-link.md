@@ -13,7 +13,7 @@ which the fault starts.
 fell behind the others' while they waited behind a large message, and then the next one for the same reason. While a message is
 arriving, it now changes only to a server that it has not left within 10 s. Both rules choose whom to ask, and no frontier depends on them.
 
-**Tests.** `keep_a_link_for_as_long_as_a_message_is_arriving` and `stop_changing_servers_if_each_falls_behind_within_a_large_message`
+**Tests.** `keep_a_link_for_as_long_as_a_message_is_arriving` and `keep_a_server_if_each_falls_behind_within_a_large_message`
 in `crates/reader`.
 
-**Cost.** A reader that has left both other servers can stay for up to 10 s on one that sends slowly.
+**Cost.** A reader that has left both other servers can stay for up to 10 s on one that sends slowly. [A comparison of servers](../comparing-log-servers.md) has since replaced that limit on changes.

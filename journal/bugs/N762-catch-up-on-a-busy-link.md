@@ -29,7 +29,7 @@ At 2 Mbit/s it is up to 2 s then, and 0 at the next sample (8 runs). The burst i
 With all headers the load used 76% of the link, so the backlog alone requires 9.6 s. The cause of the rest is not established; the engine changed its source six times.
 
 **Tests.** The four tests `fetch_a_backlog_*`, `wait_for_a_push_while_the_link_of_its_source_is_congested` and
-`stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided` in `crates/reader`. The expected failure
+`keep_a_server_if_each_falls_behind_within_a_large_message` in `crates/reader`. The expected failure
 `catch_up_within_10_s_of_a_partition_on_a_slow_busy_link` in `crates/simulation` shows only a lag of 0.3 s, and none at 70% of a link, which drops no packets there.
 
 **Cost.** If a source sends heartbeats but no answers, a backlog waits 1 s for the other replicas. A backlog part that the source lacks takes

@@ -23,9 +23,9 @@ These rules choose whom to ask. No frontier depends on them, and the protocol is
 
 **Result.** The two cases take 0.8 and 1.3 s after the partition's end. N762's partition still holds at 2, 8 and 20 Mbit/s.
 
-**Tests.** `replace_a_slow_backlog_source_once_if_no_answer_completes`, `keep_a_backlog_source_if_the_other_replicas_were_left_for_their_lag`
-and `double_the_timeout_of_each_next_backlog_source` in `crates/reader`.
-`fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving` required the bug by keeping the source for 3 s, and now covers 1.5 s.
-
 **Cost.** A backlog of over 2 s changes its source even if that was the fastest, and each change discards the bytes in flight. If the next
 source is slow, it is kept for the doubled timeout and until it completes an answer. N762's burst is delayed by 19 s instead of 17 s.
+
+**Replaced.** [A comparison of servers](../comparing-log-servers.md) has since replaced the timeout and its four rules.
+
+**Test.** `move_a_transfer_once_to_a_replica_that_is_several_times_faster` in `crates/reader`.

@@ -10,19 +10,12 @@ machine before the fix of [N830](N830-backlog-stays-on-a-slow-log-server.md), an
 **Cause.** The source's report waits behind the commit for longer than `LAG_TIMEOUT`, while the reports of the others arrive. The reader
 leaves it, and the incomplete message is transferred again. The limit of [H4](H4-large-commit-on-slow-link.md), two changes, expires after 10 s.
 
-**Fix.** A link now estimates when its incomplete message will have arrived, from the frame's length and its rate so far. The reader keeps a server whose long message will end within
-1.2 s of the start of its lag, since the delivery then meets its limit whichever link is the slow one. Any other server is left after 0.4 s, as before.
-This chooses whom to ask. No frontier depends on it, and the protocol is unchanged.
+**First fix.** The reader kept a server whose long message would end within 1.2 s, by an estimate from the frame's length and its rate so far.
+With 1.7 MB per second at 20 Mbit/s, the slowest of 30 deliveries took 0.8 s instead of 2.7 s. Longer transfers still changed the source twice in 10 s.
 
-**Result.** With 1.7 MB per second at 20 Mbit/s, the slowest of 30 deliveries took 0.8 s instead of 2.7 s, and no source changed.
+**Fix.** The reader keeps a server whose bytes arrive, unless [a sample of another replica](../comparing-log-servers.md) is four times as fast. The estimate is deleted.
 
 **Rejected.** A longer timeout: every commit beyond it would lose that much more time with each change.
 
-**Tests.** `keep_a_source_whose_commit_takes_700_ms_to_transfer` and `leave_a_source_whose_transfers_would_exceed_the_delivery_limit` in `crates/reader`;
-`estimate_the_arrival_of_a_frame_from_its_later_reads` in `crates/runtime`.
-
-**Cost.** Large commits from a server whose own link is slow can keep the reader on it for a lag of 1.4 s instead of 0.4 s. If each ends within 1.2 s, the reader stays there:
-in one test the median delivery took 0.5 s instead of 0.01 s.
-
-**Still open.** A commit or a burst that needs over 1.2 s on the engine's link still changes the source twice in 10 s.
-Expected failure: `deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine` in `crates/simulation`.
+**Tests.** `deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine` in `crates/simulation`; `keep_a_source_whose_commit_takes_700_ms_to_transfer` and
+`keep_a_transfer_on_a_slow_link_of_the_reader_and_sample_with_4_percent_of_it` in `crates/reader`.

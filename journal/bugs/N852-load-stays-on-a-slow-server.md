@@ -7,7 +7,7 @@ With that server killed, they took 2 to 4 s.
 
 **Cause.** A stream is loaded from one server, and nothing replaces a server that keeps sending and has no lag.
 
-**State.** Open; no fix has been attempted. A change of the server restarts the load, so N830's timeout would delay every long load on a healthy cluster, and every load
-on a slow link of the engine itself. The reader needs the rates of the other servers, or a load that can continue elsewhere.
+**Fix.** After 1 s the reader [samples another replica](../comparing-log-servers.md), and moves the load if that is four times as fast. A timeout alone would
+delay every long load, since a move restarts it. The same rule ends the wait of 5 s behind a server whose reads hang or whose large packets are dropped.
 
-**Test.** The expected failure `move_a_load_from_a_slow_server_to_an_idle_one` in `crates/reader`.
+**Tests.** `move_a_load_from_a_slow_server_to_an_idle_one` and the module `comparisons` in `crates/reader`.

@@ -327,9 +327,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N744 | fixed | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | limit | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
-| N831 | **partly fixed** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
+| N831 | fixed | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
-| N852 | **open** | [a load stays on a slow log server](N852-load-stays-on-a-slow-server.md) |
+| N852 | fixed | [a load stays on a slow log server](N852-load-stays-on-a-slow-server.md) |
 | N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
 | N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |

@@ -67,9 +67,9 @@ pub trait Environment {
         None
     }
 
-    /// Returns when the incomplete message on `link` will have arrived at its rate so far, unless that is unknown.
-    fn estimate_arrival_time(&self, _link: LinkId) -> Option<Instant> {
-        None
+    /// Returns the bytes that `link` has received, including those of an incomplete message.
+    fn get_received_bytes(&self, _link: LinkId) -> u64 {
+        0
     }
 
     /// Returns whether more bytes have arrived on `link` than one round reads, so that this node, not its peer, is behind.

@@ -123,11 +123,6 @@ impl FrameDecoder {
     }
 }
 
-/// Returns the size of the frame at the start of `input` with its header, unless its payload length is incomplete.
-pub fn read_frame_size(input: &[u8]) -> Option<usize> {
-    Some(FRAME_HEADER_BYTES + u32::from_le_bytes(*input.first_chunk()?) as usize)
-}
-
 /// Appends the postcard encoding of `value`.
 pub fn append_value(value: &impl serde::Serialize, output: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, AppendingFlavor(output)).expect("encoding into memory cannot fail");

@@ -49,9 +49,8 @@ pub const WRITER_RECONNECT_TIMEOUT: Duration = WRITER_HEARTBEAT_INTERVAL.saturat
 
 /// A log server that has not reached a record this long after another server reported it is behind.
 pub const FEED_LAG_TIMEOUT: Duration = FEED_HEARTBEAT_INTERVAL.saturating_mul(2);
-/// Replaces `FEED_LAG_TIMEOUT` while one long message is arriving that will end within it. The reader's own link may be
-/// the slow one, and a change of the server would then only repeat the transfer.
-pub const TRANSFER_LAG_TIMEOUT: Duration = scale_duration(DELIVERY_LIMIT, 3, 5);
+/// A reader measures another replica for this long before it leaves a slow server whose bytes are arriving.
+pub const SAMPLE_DURATION: Duration = scale_duration(DELIVERY_LIMIT, 1, 8);
 /// After an election the leader is healthy first. The followers report that with their next heartbeats.
 pub const FOLLOWER_REPORT_TIMEOUT: Duration = FEED_HEARTBEAT_INTERVAL.saturating_add(CONSENSUS_TICK_INTERVAL);
 
@@ -124,7 +123,7 @@ const _: () = {
     // An engine sends its ping after half of the timeout. A running gateway has closed a broken link by then.
     assert_sum_below(&[VIEW_LINK_EXPIRY_TIMEOUT; 2], SILENT_PEER_TIMEOUT);
     // A reader that leaves a slow log server, even during a transfer, still delivers in time.
-    assert_sum_below(&[TRANSFER_LAG_TIMEOUT, FEED_LAG_TIMEOUT, VIEW_HEARTBEAT_INTERVAL], DELIVERY_LIMIT);
+    assert_sum_below(&[FEED_LAG_TIMEOUT, SAMPLE_DURATION, FEED_LAG_TIMEOUT, VIEW_HEARTBEAT_INTERVAL], DELIVERY_LIMIT);
     // The loss of the log's leader, or of the writer, is detected in time for a delivery.
     assert_sum_below(&[election_timeout, FOLLOWER_REPORT_TIMEOUT, VIEW_HEARTBEAT_INTERVAL], DELIVERY_LIMIT);
     assert_sum_below(&[WRITER_LEASE, FEED_HEARTBEAT_INTERVAL, VIEW_HEARTBEAT_INTERVAL], DELIVERY_LIMIT);

@@ -68,11 +68,15 @@ impl LogReader {
         }
         let choose_any_server = || self.servers.choose_follower(0..self.servers.get_count());
         let Some(server_index) = self.choose_unexpired_server().or_else(choose_any_server) else { return };
+        self.servers.send_request(environment, server_index, self.create_feed_request());
+        self.feed.server_index = Some(server_index);
+    }
+
+    pub(crate) fn create_feed_request(&self) -> ReaderRequest {
         let started_inputs = self.inputs.get_inputs().filter(|input| input.is_started());
         let streams = started_inputs.flat_map(|input| input.source.get_streams()).collect();
         let resume = self.state.as_ref().map(|state| (state.log_id, state.head));
-        self.servers.send_request(environment, server_index, ReaderRequest::OpenFeed { resume, streams });
-        self.feed.server_index = Some(server_index);
+        ReaderRequest::OpenFeed { resume, streams }
     }
 
     fn choose_unexpired_server(&self) -> Option<usize> {

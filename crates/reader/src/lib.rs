@@ -4,6 +4,7 @@
 //! record, in order, with a frontier. It survives lost parts and failing log servers by asking other replicas. Timers
 //! decide only whom to ask: a frontier moves when a record or a part arrives, and at no other time.
 
+mod comparison;
 mod event;
 mod feed;
 mod held_rows;

@@ -12,6 +12,7 @@ use livejoin_protocol::record::{LogTopology, RecordPoint};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::comparison::{LinkProgress, LinkRole, RATE_FACTOR_MIN, TRANSFER_TIMEOUT, Transfer, is_replica};
 use crate::event::SnapshotId;
 use crate::held_rows::LoadStart;
 use crate::inputs::InputSource;
@@ -23,6 +24,8 @@ const SORTED_CHANGE_BYTES_MAX: usize = 32 << 20;
 /// Any other changes are passed on whenever they reach one part in this many of the limit for all. An engine then cannot
 /// resume from them, so this must exceed what its busiest stream gains during a restart.
 const CHANGE_BATCH_DIVISOR: usize = 8;
+/// A sample repeats at most this many of the oldest requests.
+const SAMPLE_REQUEST_COUNT_MAX: usize = 16;
 
 /// Who receives the rows: a followed input, or one input of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +88,8 @@ struct StreamLoad {
     point: LoadPoint,
     held: Option<HeldPoint>,
     attempt_count: usize,
+    /// Is multiplied at each move to a faster server, so that the load ends even if every sample is misleading.
+    timeout: Duration,
 }
 
 impl StreamLoad {
@@ -102,6 +107,26 @@ type LoadsByStream = FxHashMap<StreamId, SmallVec<[StreamLoad; 1]>>;
 struct Request {
     server_index: usize,
     loads: LoadsByStream,
+    /// The counters of the server's load link when the request was sent.
+    start: LinkProgress,
+    /// The longest of its loads.
+    timeout: Duration,
+}
+
+/// Returns the request for `loads`, which have one point and kind, unless there are none.
+fn create_request<'a>(
+    request_id: u64,
+    loads: impl Iterator<Item = &'a SmallVec<[StreamLoad; 1]>>,
+) -> Option<ReaderRequest> {
+    let mut loads = loads.peekable();
+    let StreamLoad { point: LoadPoint { as_of, changes_through, record_index }, held, .. } = loads.peek()?[0];
+    if held.is_none() {
+        let streams = loads.map(|loads| loads[0].stream).collect();
+        return Some(ReaderRequest::LoadStreams { request_id, streams, as_of, changes_through, record_index });
+    }
+    let streams = loads.flatten().filter_map(|load| Some((load.stream, load.held?))).collect();
+    let as_of = Version::new(as_of.timeline, changes_through.unwrap_or(as_of.position));
+    Some(ReaderRequest::LoadChanges { request_id, streams, as_of, record_index })
 }
 
 pub(crate) enum LoadResult {
@@ -153,6 +178,7 @@ impl Loads {
             point,
             held,
             attempt_count: 0,
+            timeout: TRANSFER_TIMEOUT,
         }));
     }
 
@@ -204,6 +230,42 @@ impl Loads {
         }
     }
 
+    /// Requests the loads of `server_index` again, because another server is faster.
+    pub fn move_requests(&mut self, server_index: usize) {
+        let first_index = self.unsent.len();
+        self.handle_server_lost(server_index);
+        for load in &mut self.unsent[first_index..] {
+            (load.attempt_count, load.timeout) = (0, load.timeout.saturating_mul(RATE_FACTOR_MIN));
+        }
+    }
+
+    /// Returns the oldest request to `server_index`, if it has outlasted its timeout and loads are not paused.
+    pub fn find_overdue_request(&self, servers: &Servers, server_index: usize) -> Option<Transfer> {
+        let request = self.requests.values().find(|request| request.server_index == server_index)?;
+        let wait_duration = servers.get_progress(server_index, LinkRole::Load).wait_duration;
+        let is_overdue =
+            wait_duration.saturating_sub(request.start.wait_duration) >= request.timeout && !servers.are_loads_paused();
+        let stream = request.loads.keys().next().copied();
+        is_overdue.then_some(Transfer { server_index, role: LinkRole::Load, start: request.start, stream })
+    }
+
+    /// Returns the requests to `server_index` for a sample from `replica_index`, and whether they omit any stream.
+    pub fn copy_requests(
+        &self,
+        topology: &LogTopology,
+        server_index: usize,
+        replica_index: usize,
+    ) -> (Vec<ReaderRequest>, bool) {
+        let mut requests = self.requests.iter().filter(|(_, request)| request.server_index == server_index);
+        let (mut copies, mut is_partial) = (Vec::new(), false);
+        for (request_id, Request { loads, .. }) in requests.by_ref().take(SAMPLE_REQUEST_COUNT_MAX) {
+            let is_stored = |stream: &StreamId| is_replica(topology, replica_index, *stream);
+            is_partial |= !loads.keys().all(is_stored);
+            copies.extend(create_request(*request_id, loads.values().filter(|loads| is_stored(&loads[0].stream))));
+        }
+        (copies, is_partial || requests.next().is_some())
+    }
+
     /// Sends one request per server and load point, and returns when to call again.
     pub fn send_requests(
         &mut self,
@@ -237,19 +299,13 @@ impl Loads {
                 None => self.delayed.push(load),
             }
         }
-        for ((server_index, LoadPoint { as_of, changes_through, record_index }, kind), loads) in groups {
+        for ((server_index, ..), loads) in groups {
             self.next_id += 1;
-            let request_id = self.next_id;
-            let request = if kind == RequestKind::Rows {
-                let streams = loads.keys().copied().collect();
-                ReaderRequest::LoadStreams { request_id, streams, as_of, changes_through, record_index }
-            } else {
-                let streams = loads.values().flatten().filter_map(|load| Some((load.stream, load.held?))).collect();
-                let as_of = Version::new(as_of.timeline, changes_through.unwrap_or(as_of.position));
-                ReaderRequest::LoadChanges { request_id, streams, as_of, record_index }
-            };
+            let request = create_request(self.next_id, loads.values()).expect("a group has a load");
             servers.send_load_request(environment, server_index, request);
-            self.requests.insert(self.next_id, Request { server_index, loads });
+            let start = servers.get_progress(server_index, LinkRole::Load);
+            let timeout = loads.values().flatten().map(|load| load.timeout).fold(TRANSFER_TIMEOUT, Duration::max);
+            self.requests.insert(self.next_id, Request { server_index, loads, start, timeout });
         }
         if !self.delayed.is_empty() {
             self.retry_at.get_or_insert(now + RETRY_DELAY);

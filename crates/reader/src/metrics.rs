@@ -12,6 +12,7 @@ pub struct ReaderMetrics {
     pub frontier_violations: Counter,
     pub chain_breaks: Counter,
     pub source_changes: Counter,
+    pub server_samples: Counter,
     pub lag_reloads: Counter,
     pub rewind_reloads: Counter,
     pub pending_bytes: Gauge,
@@ -28,6 +29,7 @@ impl ReaderMetrics {
             ("frontier_violations", "Messages below a frontier that were not duplicates", &self.frontier_violations),
             ("chain_breaks", "Feed messages that did not continue the previous one", &self.chain_breaks),
             ("source_changes", "Log servers abandoned because they failed or fell behind", &self.source_changes),
+            ("server_samples", "Comparisons of a slow log server with another replica", &self.server_samples),
             ("lag_reloads", "Inputs reloaded because they fell too far behind", &self.lag_reloads),
             ("rewind_reloads", "Inputs reloaded because a rewind could not be undone in memory", &self.rewind_reloads),
         ];

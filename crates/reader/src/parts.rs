@@ -12,10 +12,11 @@ use livejoin_cluster::Environment;
 use livejoin_data::{ChangeReader, StreamId};
 use livejoin_progress::Frontiers;
 use livejoin_protocol::reader::ReaderRequest;
-use livejoin_protocol::record::{LogTopology, Part, PartId, REPLICA_COUNT};
+use livejoin_protocol::record::{LogState, LogTopology, Part, PartId, REPLICA_COUNT};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::comparison::{LinkProgress, LinkRole, TRANSFER_TIMEOUT, Transfer};
 use crate::event::InvalidationCause;
 use crate::inputs::Phase;
 use crate::reader::LogReader;
@@ -37,9 +38,6 @@ const BACKLOG_RECORD_COUNT_MIN: usize = 2;
 const BACKLOG_REQUEST_COUNT_MAX: usize = 16;
 /// The other replicas are asked for a backlog after this long without progress. It exceeds a TCP retransmission timeout.
 const BACKLOG_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// A source that is still sending a backlog after this long is replaced, because its own link may be the slow one.
-/// The timeout doubles with each such change until the backlog is empty, because the reader's link may be as well.
-const BACKLOG_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Is added to `THROUGHPUT_FETCH_RETRY_INTERVAL` while more than `HEDGED_FETCH_COUNT_MAX` fetches are unanswered.
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
@@ -53,7 +51,8 @@ const EARLY_BYTES_MAX: usize = 64 << 20;
 const NAMED_PART_COUNT_MIN: usize = 4096;
 
 struct BacklogFetch {
-    sent_at: Instant,
+    /// The only server that was asked, with the counters of its link at that time.
+    source: Option<(usize, LinkProgress)>,
     /// When the fetch was sent or was last found in progress.
     progress_at: Instant,
 }
@@ -84,8 +83,8 @@ pub(crate) struct Parts {
     /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
     /// Copies from the other replicas would saturate a busy network link of the reader, and so cause the next backlog.
     backlog: FxHashMap<PartId, BacklogFetch>,
-    /// How many sources have exceeded `BACKLOG_SOURCE_TIMEOUT` since `backlog` was last empty.
-    slow_source_count: u32,
+    /// By server, a part of `backlog` that it has not sent within `TRANSFER_TIMEOUT`. It may have arrived since.
+    overdue_parts: BTreeMap<usize, PartId>,
     /// The unanswered fetches, with their server.
     fetches: FxHashSet<(usize, PartId)>,
     /// When each server last answered a fetch with a part.
@@ -109,6 +108,13 @@ impl Parts {
         }
         self.shard_sources.iter_mut().filter(|source| **source == Some(server_index)).for_each(|source| *source = None);
         self.fetches.retain(|(index, _)| *index != server_index);
+        self.overdue_parts.remove(&server_index);
+    }
+
+    pub fn find_overdue_backlog(&self, server_index: usize) -> Option<Transfer> {
+        let id = self.overdue_parts.get(&server_index)?;
+        let (_, start) = self.backlog.get(id)?.source.filter(|(index, _)| *index == server_index)?;
+        Some(Transfer { server_index, role: LinkRole::Live, start, stream: Some(id.stream) })
     }
 
     /// Notes that a record names `id`, and returns the part's changes if they arrived first.
@@ -285,18 +291,27 @@ impl LogReader {
         }
     }
 
+    /// Returns up to `count_max` missing parts that `server_index` should push, or has been asked for.
+    pub(crate) fn list_awaited_parts(&mut self, server_index: usize, count_max: usize) -> Vec<PartId> {
+        let Some(LogState { topology, .. }) = &self.state else { return Vec::new() };
+        let Parts { awaiting_push, awaiting_fetch, shard_sources, fetches, .. } = &self.parts;
+        let ids = awaiting_fetch.iter().map(|retry| retry.id).chain(awaiting_push.iter().map(|(id, _)| *id));
+        let awaited_ids = ids.filter(|&id| {
+            let source = shard_sources[topology.get_shard(id.stream) as usize];
+            (source == Some(server_index) || fetches.contains(&(server_index, id)))
+                && !self.withheld_streams.contains(&id.stream)
+                && self.inputs.find_part_inputs(id, |_| true).iter().any(|&it| self.inputs.is_part_awaited(it, id))
+        });
+        awaited_ids.take(count_max).collect()
+    }
+
     /// Asks the replicas for the missing parts that are due, and returns when the next one is.
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
-        if self.parts.backlog.is_empty() {
-            self.parts.slow_source_count = 0;
-        }
-        let slow_source_count = self.parts.slow_source_count;
-        let source_timeout = BACKLOG_SOURCE_TIMEOUT * 2u32.saturating_pow(slow_source_count);
-        let mut slow_source = None;
         let retry_count_max = self.parts.count_allowed_retries(now);
-        let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, fetches, fetched_at, .. } = &mut self.parts;
+        let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, overdue_parts, fetches, fetched_at, .. } =
+            &mut self.parts;
         let (push_timeout, retry_interval) = match self.prefers_throughput {
             true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
             false => (PUSH_TIMEOUT, FETCH_RETRY_INTERVAL),
@@ -341,19 +356,14 @@ impl LogReader {
                 continue;
             }
             let shard = topology.get_shard(id.stream);
-            if backlog.get(&id).is_some_and(|fetch| fetch.sent_at + source_timeout <= now) {
-                let is_replaceable = |&source: &usize| {
-                    // A change discards the incomplete answer and restarts loads. Only the first may interrupt a long answer.
-                    let has_just_answered = fetched_at.get(&source).is_some_and(|time| now < *time + retry_interval);
-                    let is_alternative =
-                        |other| other != source && self.servers.is_healthy_without_recent_lag(other, now);
-                    fetches.contains(&(source, id))
-                        && (has_just_answered || slow_source_count == 0 && is_congested(source))
-                        && !self.loads.uses_server(source)
-                        && !self.servers.has_unread_input(environment, source)
-                        && topology.get_replicas(shard).any(is_alternative)
-                };
-                slow_source = slow_source.or_else(|| topology.get_replicas(shard).find(is_replaceable));
+            if let Some((source, start)) = backlog.get(&id).and_then(|fetch| fetch.source)
+                && fetches.contains(&(source, id))
+                && start.wait_duration + TRANSFER_TIMEOUT
+                    <= self.servers.get_progress(source, LinkRole::Live).wait_duration
+            {
+                // The newest part arrives last, so its transfer remains overdue for longest.
+                let overdue_id = overdue_parts.entry(source).or_insert(id);
+                *overdue_id = id.max(*overdue_id);
             }
             // A server answers in order, so one that keeps answering will reach this part.
             let is_in_progress = |server_index: usize| {
@@ -396,7 +406,8 @@ impl LogReader {
             };
             let backlog_source =
                 source.filter(|&source| is_in_backlog && self.servers.get_applied_index(source) >= oldest_record_index);
-            backlog.extend(is_in_backlog.then_some((id, BacklogFetch { sent_at: now, progress_at: now })));
+            let source = backlog_source.map(|index| (index, self.servers.get_progress(index, LinkRole::Live)));
+            backlog.extend(is_in_backlog.then_some((id, BacklogFetch { source, progress_at: now })));
             let only_replica = backlog_source.or(pushing_source).or(only_replica);
             let fetch_count = fetches.len();
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
@@ -415,12 +426,7 @@ impl LogReader {
                 self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
             }
         }
-        if let Some(server_index) = slow_source {
-            self.parts.slow_source_count += 1;
-            self.servers.avoid_server(server_index, now);
-            self.abandon_server(environment, server_index);
-            return Some(now);
-        }
+        overdue_parts.retain(|_, id| backlog.contains_key(id));
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
         // An overdue part that remains is queued on a congested link.
         let push_deadline = push_deadline.map(|deadline| if deadline <= now { now + push_timeout } else { deadline });

@@ -14,6 +14,7 @@ use livejoin_protocol::record::{LogState, REPLICA_COUNT, RecordPoint};
 use livejoin_protocol::timing::PROBE_INTERVAL;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::comparison::Comparison;
 use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, SnapshotOutcome, StalledInput};
 use crate::feed::Feed;
 use crate::held_rows::{HeldInputs, HeldRows, LoadStart};
@@ -46,6 +47,7 @@ pub struct LogReader {
     pub(crate) prefers_throughput: bool,
     pub(crate) state: Option<LogState>,
     pub(crate) servers: Servers,
+    pub(crate) comparison: Comparison,
     pub(crate) feed: Feed,
     pub(crate) inputs: Inputs,
     pub(crate) parts: Parts,
@@ -68,6 +70,7 @@ impl LogReader {
         Self {
             state: None,
             servers: Servers::new(&config.log_servers, config.seed as u16 as usize),
+            comparison: Comparison::default(),
             feed: Feed::default(),
             inputs: Inputs::new(Version::INITIAL),
             parts: Parts::default(),
@@ -131,7 +134,7 @@ impl LogReader {
 
     /// Returns the feed's server, if it is in contact with the leader and not behind the others.
     pub fn get_current_feed(&self) -> Option<&Address> {
-        let server_index = self.feed.get_open_server().filter(|index| self.servers.is_healthy(*index))?;
+        let server_index = self.feed.get_open_server().filter(|index| self.servers.is_current(*index))?;
         Some(self.servers.get_address(server_index))
     }
 
@@ -346,7 +349,9 @@ impl LogReader {
     }
 
     pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: ReaderResponse) {
-        let Some(server_index) = self.servers.find_server(link) else { return };
+        let Some(server_index) = self.servers.find_server(link) else {
+            return self.handle_sample_response(environment, link, response);
+        };
         let now = environment.get_time();
         let batch = if let ReaderResponse::Batch(batch) = &response { Some(batch) } else { None };
         self.servers.record_message(server_index, link, batch, now);
@@ -419,6 +424,7 @@ impl LogReader {
 
     /// Ignores links that are not the reader's.
     pub fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        self.comparison.handle_link_closed(link);
         if let Some(server_index) = self.servers.find_server(link) {
             self.abandon_server(environment, server_index);
         }
@@ -445,7 +451,12 @@ impl LogReader {
         self.metrics.pending_bytes.set(self.inputs.pending_bytes as i64);
         self.forget_named_parts();
         self.advance_windows(environment.get_time());
-        let deadlines = [self.fetch_missing_parts(environment), self.send_loads(environment), self.next_probe_at];
+        let deadlines = [
+            self.fetch_missing_parts(environment),
+            self.send_loads(environment),
+            self.compare_servers(environment),
+            self.next_probe_at,
+        ];
         deadlines.into_iter().flatten().fold(environment.get_time() + HEALTH_CHECK_INTERVAL, Instant::min)
     }
 
@@ -460,7 +471,7 @@ impl LogReader {
             .choose_log(self.state.as_ref().map(|state| state.head.version.timeline), environment.get_unix_time_us());
         self.servers.update_health(environment, self.prefers_throughput);
         for index in 0..self.servers.get_count() {
-            let is_replaceable = self.servers.is_replaceable(environment, index) && self.uses_server(index);
+            let is_replaceable = self.servers.is_replaceable(index) && self.uses_server(index);
             if is_replaceable || self.servers.is_silent(index, environment.get_time()) {
                 self.abandon_server(environment, index);
             }
@@ -487,6 +498,7 @@ impl LogReader {
             self.metrics.source_changes.inc();
         }
         self.servers.disconnect(environment, server_index);
+        self.comparison.handle_server_lost(environment, server_index);
         self.parts.handle_server_lost(server_index, environment.get_time());
         self.loads.handle_server_lost(server_index);
         if self.feed.server_index == Some(server_index) {
@@ -524,7 +536,7 @@ impl LogReader {
     fn send_loads(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         if self.loads.is_idle() && self.feed.background_queue.is_empty() {
             // Closing the links also cancels the requests whose jobs were cancelled.
-            self.servers.close_load_links(environment);
+            (0..self.servers.get_count()).for_each(|index| self.servers.close_load_link(environment, index));
             self.loads = Loads::default();
             return None;
         }

@@ -7,10 +7,10 @@ use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::attestation::WriterStatus;
 use livejoin_protocol::reader::{FeedBatch, ReaderRequest};
-use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
-use livejoin_protocol::timing::{
-    FEED_HEARTBEAT_INTERVAL, FEED_LAG_TIMEOUT, FOLLOWER_REPORT_TIMEOUT, TRANSFER_LAG_TIMEOUT,
-};
+use livejoin_protocol::record::{LogId, LogIdentity, is_log_corroborated};
+use livejoin_protocol::timing::{FEED_HEARTBEAT_INTERVAL, FEED_LAG_TIMEOUT, FOLLOWER_REPORT_TIMEOUT, LAG_THRESHOLD};
+
+use crate::comparison::{LinkProgress, LinkRole, Transfer};
 
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
 /// `LogReader::prefer_throughput`, the silence timeout grows by one part in this many of the time for which the server has been loading.
@@ -29,6 +29,17 @@ struct Report {
     received_at: Instant,
 }
 
+/// A record that another server has applied and this one has not.
+#[derive(Clone, Copy)]
+struct Lag {
+    record_index: u64,
+    noticed_at: Instant,
+    /// Of the live link, at `noticed_at`.
+    progress: LinkProgress,
+    /// Whether it has outlasted the lag timeout.
+    is_overdue: bool,
+}
+
 #[derive(Default)]
 struct Server {
     address: Address,
@@ -36,6 +47,8 @@ struct Server {
     live_link: Option<LinkHealth>,
     /// Carries snapshots, so that parts never queue behind them. Open only while loads are in flight.
     load_link: Option<LinkHealth>,
+    live_progress: LinkProgress,
+    load_progress: LinkProgress,
     /// When `load_link` was opened.
     load_started_at: Option<Instant>,
     /// Added to the timeouts of both links.
@@ -44,20 +57,18 @@ struct Server {
     identity: Option<LogIdentity>,
     /// The newest report on `live_link`.
     report: Option<Report>,
-    /// A record index that another server has applied and this one has not, and when that was noticed.
-    lag: Option<(u64, Instant)>,
-    /// Since when `lag` has been present without an interruption.
-    lagging_since: Option<Instant>,
-    /// Until when a long message, and the reports that are queued behind it, excuse `lag`.
-    lag_excused_until: Option<Instant>,
+    lag: Option<Lag>,
     reconnect_at: Option<Instant>,
     /// Whether `live_link` is overdue without any message.
     is_handshake_overdue: bool,
+    /// A server that is behind stays healthy while bytes arrive, since its reports may be queued behind them.
     is_healthy: bool,
-    /// Renewed while the server is silent, or behind by more than the lag timeout.
+    /// Whether it is healthy, and not behind by more than `LAG_THRESHOLD` or the lag timeout.
+    is_current: bool,
+    /// Renewed while the server is silent, or unhealthy because of its lag.
     avoided_until: Option<Instant>,
-    /// As `avoided_until`, but renewed only while the server is behind.
-    avoided_for_lag_until: Option<Instant>,
+    /// When its sample was not faster than another server, within `AVOIDANCE_PERIOD`.
+    failed_sample_at: Option<Instant>,
 }
 
 pub(crate) struct Servers {
@@ -69,6 +80,7 @@ pub(crate) struct Servers {
     /// Spreads readers over the servers.
     rotation: usize,
     are_loads_paused: bool,
+    health_updated_at: Option<Instant>,
     /// When any server was first healthy.
     first_healthy_at: Option<Instant>,
     /// Whether that is less than `FOLLOWER_REPORT_TIMEOUT` ago.
@@ -84,6 +96,7 @@ impl Servers {
             followed_since_us: None,
             rotation,
             are_loads_paused: false,
+            health_updated_at: None,
             first_healthy_at: None,
             is_awaiting_followers: true,
         }
@@ -219,6 +232,8 @@ impl Servers {
         let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { FEED_LAG_TIMEOUT };
         let now = environment.get_time();
         let newest_index = self.get_newest_reported_index();
+        // A longer interval is a pause of the reader itself.
+        let elapsed = (now - self.health_updated_at.replace(now).unwrap_or(now)).min(FEED_HEARTBEAT_INTERVAL);
         for server in &mut self.servers {
             if server.live_link.is_none() && server.reconnect_at.is_none_or(|time| time <= now) {
                 let id = environment.open_link(&server.address);
@@ -229,7 +244,11 @@ impl Servers {
             for link in server.live_link.iter_mut().chain(&mut server.load_link) {
                 link.observe_transport(environment);
             }
+            server.live_progress = update_progress(environment, server.live_link, server.live_progress, elapsed);
+            let load_elapsed = if self.are_loads_paused { Duration::ZERO } else { elapsed };
+            server.load_progress = update_progress(environment, server.load_link, server.load_progress, load_elapsed);
             server.avoided_until.take_if(|time| *time <= now);
+            server.failed_sample_at.take_if(|time| *time + AVOIDANCE_PERIOD <= now);
             let load_duration = server.load_started_at.filter(|_| prefers_throughput).map(|time| now - time);
             server.silence_extension = load_duration.unwrap_or_default() / LOAD_DURATION_DIVISOR;
             // A paused server accepts links too, so the choice of a server does not wait until its link expires.
@@ -241,17 +260,24 @@ impl Servers {
             }
             let Some(report) = server.report else { continue };
             // Leaving a server for the reader's own backlog would discard its pushed parts, and fetching them costs more.
-            if server.has_unread_input(environment) || server.lag.is_none_or(|(index, _)| index <= report.applied_index)
+            if server.has_unread_input(environment)
+                || server.lag.is_none_or(|lag| lag.record_index <= report.applied_index)
             {
-                server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
+                let lag = Lag {
+                    record_index: newest_index,
+                    noticed_at: now,
+                    progress: server.live_progress,
+                    is_overdue: false,
+                };
+                server.lag = (report.applied_index < newest_index).then_some(lag);
             }
-            server.update_lag_excuse(environment, report);
-            let is_behind = server.lag.is_some_and(|(_, since)| since + lag_timeout <= now)
-                && server.lag_excused_until.is_none_or(|time| time <= now);
+            let lag_duration = server.lag.map_or(Duration::ZERO, |lag| now - lag.noticed_at);
+            server.lag.iter_mut().for_each(|lag| lag.is_overdue = lag_duration >= lag_timeout);
+            let is_behind = lag_duration >= lag_timeout && !server.is_receiving(environment);
             server.is_healthy = report.is_in_contact && !is_behind && server.has_log(self.log_id);
+            server.is_current = server.is_healthy && lag_duration < lag_timeout.max(LAG_THRESHOLD);
             if is_behind && report.is_in_contact {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
-                server.avoided_for_lag_until = server.avoided_until;
             }
         }
         if self.servers.iter().any(|server| server.is_healthy) {
@@ -267,19 +293,28 @@ impl Servers {
         self.servers[index].is_silent(now)
     }
 
-    /// Returns whether the server is unhealthy, and another one may do better.
-    ///
-    /// A server also falls behind while a large message delays its reports. If the reader's own network is the cause,
-    /// every server does, and each change discards that message. So it is not left for one that was recently left,
-    /// and not after as many changes as a shard has other replicas.
-    pub fn is_replaceable(&self, environment: &dyn Environment, index: usize) -> bool {
-        let Server { live_link, is_healthy, .. } = self.servers[index];
-        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT));
-        let avoided_count =
-            self.servers.iter().filter(|other| other.is_healthy && other.avoided_until.is_some()).count();
-        let is_candidate = |other: &Server| other.avoided_until.is_none() && avoided_count < REPLICA_COUNT - 1;
-        let is_alternative = |other: &Server| other.is_healthy && (is_candidate(other) || !is_receiving());
-        !is_healthy && self.servers.iter().any(is_alternative)
+    /// Returns whether the server is unhealthy, and another one is healthy.
+    pub fn is_replaceable(&self, index: usize) -> bool {
+        !self.is_healthy(index) && self.servers.iter().any(|other| other.is_healthy)
+    }
+
+    /// Returns the transfer behind which the server's reports have waited for longer than the lag timeout.
+    pub fn find_overdue_lag(&self, index: usize) -> Option<Transfer> {
+        let lag = self.servers[index].lag.filter(|lag| lag.is_overdue)?;
+        Some(Transfer { server_index: index, role: LinkRole::Live, start: lag.progress, stream: None })
+    }
+
+    pub fn get_progress(&self, index: usize, role: LinkRole) -> LinkProgress {
+        match role {
+            LinkRole::Live => self.servers[index].live_progress,
+            LinkRole::Load => self.servers[index].load_progress,
+        }
+    }
+
+    pub fn record_sample(&mut self, index: usize, is_faster: bool, now: Instant) {
+        let server = &mut self.servers[index];
+        server.failed_sample_at = (!is_faster).then_some(now);
+        server.avoided_until.take_if(|_| is_faster);
     }
 
     /// Returns whether the server's live link is delivering a queue: bytes arrive, and either they follow its newest
@@ -291,17 +326,12 @@ impl Servers {
                 && (lag.is_some() || environment.get_partial_receive_time(link.get_id()) > Some(report.received_at))
     }
 
-    pub fn has_unread_input(&self, environment: &dyn Environment, index: usize) -> bool {
-        self.servers[index].has_unread_input(environment)
-    }
-
     pub fn is_healthy(&self, index: usize) -> bool {
         self.servers[index].is_healthy
     }
 
-    /// Returns whether the server is healthy, and has not been behind within `AVOIDANCE_PERIOD`.
-    pub fn is_healthy_without_recent_lag(&self, index: usize, now: Instant) -> bool {
-        self.is_healthy(index) && self.servers[index].avoided_for_lag_until.is_none_or(|time| time <= now)
+    pub fn is_current(&self, index: usize) -> bool {
+        self.servers[index].is_current
     }
 
     /// Returns the newest record that any server of the chosen log reports while it is in contact with the leader, or 0.
@@ -318,13 +348,17 @@ impl Servers {
 
     /// Returns the first healthy candidate in this reader's order of preference, or `None` while a preferred one has
     /// yet to answer its first connection attempt. Without that wait, all readers would pick the quickest server.
-    /// An avoided server is chosen only if no other is healthy, or for a retry, whose `offset` is above 0.
+    /// An avoided server is chosen only if no other is healthy, or for a retry, whose `offset` is above 0. Among the others,
+    /// those with a failed sample come last, the most recent one at the end.
     pub fn choose_server(&self, candidates: impl Iterator<Item = usize> + Clone, offset: usize) -> Option<usize> {
         let count = candidates.clone().count();
         let ordered = candidates.cycle().skip((self.rotation + offset) % count.max(1)).take(count);
         ordered
             .filter(|&index| self.is_healthy(index) || self.servers[index].is_untried())
-            .min_by_key(|&index| offset == 0 && self.servers[index].avoided_until.is_some())
+            .min_by_key(|&index| {
+                let Server { avoided_until, failed_sample_at, .. } = self.servers[index];
+                (offset == 0).then_some((avoided_until.is_some(), failed_sample_at))
+            })
             .filter(|&index| self.is_healthy(index))
     }
 
@@ -363,6 +397,10 @@ impl Servers {
         environment.send_message(link.get_id(), request.into());
     }
 
+    pub fn are_loads_paused(&self) -> bool {
+        self.are_loads_paused
+    }
+
     pub fn set_loads_paused(&mut self, environment: &mut dyn Environment, is_paused: bool) {
         if std::mem::replace(&mut self.are_loads_paused, is_paused) != is_paused {
             for link in self.servers.iter().filter_map(|server| server.load_link) {
@@ -371,11 +409,10 @@ impl Servers {
         }
     }
 
-    pub fn close_load_links(&mut self, environment: &mut dyn Environment) {
-        for server in &mut self.servers {
-            server.load_started_at = None;
-            server.load_link.take().into_iter().for_each(|link| environment.close_link(link.get_id()));
-        }
+    pub fn close_load_link(&mut self, environment: &mut dyn Environment, index: usize) {
+        let server = &mut self.servers[index];
+        (server.load_started_at, server.load_progress) = (None, LinkProgress::default());
+        server.load_link.take().into_iter().for_each(|link| environment.close_link(link.get_id()));
     }
 
     pub fn disconnect(&mut self, environment: &mut dyn Environment, index: usize) {
@@ -383,22 +420,29 @@ impl Servers {
         server.get_links().for_each(|link| environment.close_link(link.get_id()));
         let reconnect_at = Some(environment.get_time() + RECONNECT_DELAY);
         let address = std::mem::take(&mut server.address);
-        let Server { avoided_until, avoided_for_lag_until, .. } = *server;
-        *server = Server { address, reconnect_at, avoided_until, avoided_for_lag_until, ..Server::default() };
+        let Server { avoided_until, failed_sample_at, .. } = *server;
+        *server = Server { address, reconnect_at, avoided_until, failed_sample_at, ..Server::default() };
+    }
+}
+
+/// Returns the counters of `link`, `elapsed` after `previous`.
+fn update_progress(
+    environment: &dyn Environment,
+    link: Option<LinkHealth>,
+    previous: LinkProgress,
+    elapsed: Duration,
+) -> LinkProgress {
+    let Some(link) = link.map(|link| link.get_id()) else { return previous };
+    let wait_duration = if environment.has_unread_input(link) { Duration::ZERO } else { elapsed };
+    LinkProgress {
+        received_bytes: environment.get_received_bytes(link),
+        wait_duration: previous.wait_duration + wait_duration,
     }
 }
 
 impl Server {
-    /// Applies `TRANSFER_LAG_TIMEOUT`. A message is long if it delays the successor of `report` by a heartbeat interval.
-    fn update_lag_excuse(&mut self, environment: &dyn Environment, report: Report) {
-        self.lagging_since = self.lag.map(|(_, since)| self.lagging_since.unwrap_or(since));
-        let Some(lagging_since) = self.lagging_since else { return self.lag_excused_until = None };
-        let receiving_link = self.live_link.filter(|link| environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT));
-        let arrival_time = receiving_link.and_then(|link| environment.estimate_arrival_time(link.get_id()));
-        if let Some(time) = arrival_time.filter(|time| report.received_at + FEED_LAG_TIMEOUT <= *time) {
-            self.lag_excused_until =
-                (time <= lagging_since + TRANSFER_LAG_TIMEOUT).then(|| time + FEED_HEARTBEAT_INTERVAL);
-        }
+    fn is_receiving(&self, environment: &dyn Environment) -> bool {
+        self.live_link.is_some_and(|link| environment.is_receiving(link.get_id(), FEED_LAG_TIMEOUT))
     }
 
     fn has_unread_input(&self, environment: &dyn Environment) -> bool {

@@ -336,6 +336,7 @@ fn report_the_time_of_a_read_within_a_message() {
         assert_eq!(get_time(), None);
         client.wait_until(|node| !node.received.is_empty()).await;
         assert!(get_time() >= Some(start_time));
+        assert!(client.handle.call(|_, environment| environment.get_received_bytes(link)) > 1 << 20);
     });
 }
 

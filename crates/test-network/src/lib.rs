@@ -67,8 +67,10 @@ struct Channel {
     encoder: FrameEncoder,
     decoder: FrameDecoder,
     last_arrival: Duration,
-    /// The periods in which `LinkLimits` make a frame arrive gradually.
-    transfer_periods: VecDeque<Range<Duration>>,
+    /// The periods in which `LinkLimits` make a frame arrive gradually, with its size.
+    transfer_periods: VecDeque<(Range<Duration>, usize)>,
+    /// The bytes of the delivered frames.
+    received_bytes: usize,
     queued_bytes: usize,
     /// Whether the sender has asked for `queued_bytes`.
     is_watched: Cell<bool>,
@@ -205,6 +207,7 @@ impl Network {
                 Packet::Duplicate(frame) => frame,
                 Packet::Frame(frame) => {
                     channel.queued_bytes -= frame.len();
+                    channel.received_bytes += frame.len();
                     frame
                 }
             };
@@ -313,8 +316,10 @@ impl Network {
             let transfer_time = Duration::from_secs(frame.len() as u64) / limits.bytes_per_second;
             channel.last_arrival = channel.last_arrival.max(earliest_arrival + limits.extra_delay) + transfer_time;
             if frame.len() > SEGMENT_BYTES {
-                while channel.transfer_periods.pop_front_if(|period| period.end <= self.now).is_some() {}
-                channel.transfer_periods.push_back(channel.last_arrival - transfer_time..channel.last_arrival);
+                while channel.transfer_periods.pop_front_if(|(period, _)| period.end <= self.now).is_some() {}
+                channel
+                    .transfer_periods
+                    .push_back((channel.last_arrival - transfer_time..channel.last_arrival, frame.len()));
             }
         }
         let Channel { sender, recipient, last_arrival: arrival, .. } = *channel;
@@ -381,14 +386,17 @@ impl Environment for Endpoint<'_> {
     fn get_partial_receive_time(&self, link: LinkId) -> Option<Instant> {
         let channel = self.network.channels.get(&link)?;
         let is_blocked = self.network.blocked.contains(&(channel.sender, self.node));
-        let is_transferring = channel.transfer_periods.iter().any(|period| period.contains(&self.network.now));
+        let is_transferring = channel.transfer_periods.iter().any(|(period, _)| period.contains(&self.network.now));
         (is_transferring && !is_blocked).then(|| self.get_time())
     }
 
-    fn estimate_arrival_time(&self, link: LinkId) -> Option<Instant> {
-        let periods = &self.network.channels.get(&link)?.transfer_periods;
-        let period = periods.iter().find(|period| period.contains(&self.network.now))?;
-        Some(self.get_partial_receive_time(link)? + (period.end - self.network.now))
+    fn get_received_bytes(&self, link: LinkId) -> u64 {
+        let (Some(channel), now) = (self.network.channels.get(&link), self.network.now) else { return 0 };
+        let transfer = channel.transfer_periods.iter().find(|(period, _)| period.contains(&now));
+        let partial_bytes = transfer
+            .filter(|_| self.get_partial_receive_time(link).is_some())
+            .map(|(period, size)| *size as f64 * (now - period.start).div_duration_f64(period.end - period.start));
+        channel.received_bytes as u64 + partial_bytes.unwrap_or_default() as u64
     }
 
     fn get_queued_bytes(&self, link: LinkId) -> usize {

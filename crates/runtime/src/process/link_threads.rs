@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use super::block_on_local;
 use super::driver::READ_BUFFER_BYTES;
 use crate::metrics::RuntimeMetrics;
-use crate::transport::{Authenticator, Link, LinkError, PartialReceiveTime, Purpose};
+use crate::transport::{Authenticator, Link, LinkError, Purpose, ReceiveProgress};
 
 /// A link is not read while the messages of this many reads wait for the node.
 const QUEUED_READ_COUNT_MAX: usize = 4;
@@ -72,9 +72,8 @@ impl LinkThreads {
     ) -> (Outbox, mpsc::Receiver<LinkInput>) {
         let ((sender, output), (input, receiver)) = (mpsc::unbounded_channel(), mpsc::channel(QUEUED_READ_COUNT_MAX));
         let task_sender = &self.task_senders[link_id.0 as usize % self.task_senders.len()];
-        let (partial_receive_time, is_accepted) =
-            (node_link.partial_receive_time.clone(), node_link.is_accepted.clone());
-        _ = task_sender.send(LinkTask { address: address.clone(), output, input, partial_receive_time, is_accepted });
+        let (receive_progress, is_accepted) = (node_link.receive_progress.clone(), node_link.is_accepted.clone());
+        _ = task_sender.send(LinkTask { address: address.clone(), output, input, receive_progress, is_accepted });
         (Outbox { messages: Vec::new(), sender }, receiver)
     }
 }
@@ -83,15 +82,15 @@ struct LinkTask {
     address: Address,
     output: mpsc::UnboundedReceiver<Vec<Message>>,
     input: mpsc::Sender<LinkInput>,
-    partial_receive_time: PartialReceiveTime,
+    receive_progress: ReceiveProgress,
     is_accepted: Arc<AtomicBool>,
 }
 
 impl LinkTask {
     async fn run(self, authenticator: Authenticator, metrics: RuntimeMetrics) {
-        let Self { address, mut output, input, partial_receive_time, is_accepted } = self;
+        let Self { address, mut output, input, receive_progress, is_accepted } = self;
         let mut link = Link::default();
-        link.partial_receive_time = partial_receive_time;
+        link.receive_progress = receive_progress;
         let link = std::cell::RefCell::new(link);
         let write_messages = poll_fn(|context| poll_output(context, &mut output, &mut link.borrow_mut(), &metrics));
         let read_messages = async {

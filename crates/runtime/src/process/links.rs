@@ -182,15 +182,15 @@ impl Environment for LinkTable {
     }
 
     fn get_partial_receive_time(&self, link_id: LinkId) -> Option<Instant> {
-        self.links.get(&link_id)?.partial_receive_time.get_time()
+        self.links.get(&link_id)?.receive_progress.get_partial_time()
     }
 
     fn has_unread_input(&self, link_id: LinkId) -> bool {
         self.links.get(&link_id).is_some_and(|link| link.has_unread_input)
     }
 
-    fn estimate_arrival_time(&self, link_id: LinkId) -> Option<Instant> {
-        self.links.get(&link_id)?.partial_receive_time.estimate_arrival_time(Instant::now())
+    fn get_received_bytes(&self, link_id: LinkId) -> u64 {
+        self.links.get(&link_id).map_or(0, |link| link.receive_progress.get_byte_count())
     }
 
     fn get_queued_bytes(&self, link_id: LinkId) -> usize {

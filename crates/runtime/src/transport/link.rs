@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use livejoin_cluster::PACED_QUEUE_BYTES_MIN;
 use livejoin_protocol::Message;
-use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError, read_frame_size};
+use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{Connection, HandshakeError, Session};
@@ -35,52 +35,35 @@ pub(crate) enum LinkError {
     QueueOverflow { queued_bytes: usize },
 }
 
-/// The progress of a frame of which only a prefix has arrived.
-#[derive(Clone, Copy)]
-struct FrameProgress {
-    first_read_at: Instant,
-    /// The bytes of the reads after the first, which may have waited in the socket.
-    later_bytes: usize,
-    remaining_bytes: usize,
-}
-
 #[derive(Default)]
-struct PartialReceiveState {
-    read_at: Option<Instant>,
-    frame: Option<FrameProgress>,
+struct ReceiveState {
+    byte_count: u64,
+    /// When a read last ended within a frame.
+    partial_read_at: Option<Instant>,
 }
 
-/// When a read last ended within a frame, and when that frame will end. A link thread shares it with the node's thread.
+/// A link thread shares it with the node's thread.
 #[derive(Clone, Default)]
-pub(crate) struct PartialReceiveTime(Arc<Mutex<PartialReceiveState>>);
+pub(crate) struct ReceiveProgress(Arc<Mutex<ReceiveState>>);
 
-impl PartialReceiveTime {
-    pub fn get_time(&self) -> Option<Instant> {
-        self.lock_state().read_at
+impl ReceiveProgress {
+    pub fn get_partial_time(&self) -> Option<Instant> {
+        self.lock_state().partial_read_at
     }
 
-    /// As `Environment::estimate_arrival_time`. The time since the last read lowers the rate.
-    pub fn estimate_arrival_time(&self, now: Instant) -> Option<Instant> {
-        let FrameProgress { first_read_at, later_bytes, remaining_bytes } = self.lock_state().frame?;
-        let scaled_duration = (now - first_read_at).checked_mul(remaining_bytes as u32)?;
-        now.checked_add(scaled_duration.checked_div(later_bytes as u32)?)
+    pub fn get_byte_count(&self) -> u64 {
+        self.lock_state().byte_count
     }
 
-    /// `incomplete_frame` is what remains after a read of `read_bytes`, without the frames that this read has completed.
-    fn record_read(&self, incomplete_frame: &[u8], read_bytes: usize, now: Instant) {
+    fn record_read(&self, byte_count: usize, is_partial: bool) {
         let mut state = self.lock_state();
-        if !incomplete_frame.is_empty() {
-            state.read_at = Some(now);
+        state.byte_count += byte_count as u64;
+        if is_partial {
+            state.partial_read_at = Some(Instant::now());
         }
-        let previous = state.frame.filter(|_| incomplete_frame.len() > read_bytes);
-        state.frame = read_frame_size(incomplete_frame).map(|frame_bytes| FrameProgress {
-            first_read_at: previous.map_or(now, |frame| frame.first_read_at),
-            later_bytes: previous.map_or(0, |frame| frame.later_bytes + read_bytes),
-            remaining_bytes: frame_bytes - incomplete_frame.len(),
-        });
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, PartialReceiveState> {
+    fn lock_state(&self) -> MutexGuard<'_, ReceiveState> {
         self.0.lock().expect("no holder of the lock panics")
     }
 }
@@ -105,7 +88,7 @@ pub(crate) struct Link {
     queued: Vec<u8>,
     decoder: FrameDecoder,
     incomplete_frame: Vec<u8>,
-    pub partial_receive_time: PartialReceiveTime,
+    pub receive_progress: ReceiveProgress,
 }
 
 impl Link {
@@ -172,8 +155,7 @@ impl Link {
             return Poll::Ready(Err(LinkError::ClosedByPeer));
         }
         metrics.received_bytes.inc_by(received.len() as u64);
-        let continues_frame = !self.incomplete_frame.is_empty();
-        if !continues_frame {
+        if self.incomplete_frame.is_empty() {
             let decoded_bytes = decode_frames(&mut self.decoder, received, messages, metrics)?;
             self.incomplete_frame.extend_from_slice(&received[decoded_bytes..]);
         } else {
@@ -183,9 +165,7 @@ impl Link {
                 self.incomplete_frame = self.incomplete_frame[decoded_bytes..].to_vec();
             }
         }
-        if continues_frame || !self.incomplete_frame.is_empty() {
-            self.partial_receive_time.record_read(&self.incomplete_frame, received.len(), Instant::now());
-        }
+        self.receive_progress.record_read(received.len(), !self.incomplete_frame.is_empty());
         Poll::Ready(Ok(received.len()))
     }
 }
@@ -212,31 +192,4 @@ fn decode_frames(
         }
     }
     Ok(input.len() - remainder.len())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[test]
-    fn estimate_the_arrival_of_a_frame_from_its_later_reads() {
-        let (receive_time, start) = (PartialReceiveTime::default(), Instant::now());
-        let get_time = |elapsed_ms| start + Duration::from_millis(elapsed_ms);
-        let mut frame = vec![0; 1000];
-        frame[..4].copy_from_slice(&992_u32.to_le_bytes());
-        receive_time.record_read(&frame[..500], 500, get_time(0));
-        assert_eq!(receive_time.estimate_arrival_time(get_time(0)), None);
-        receive_time.record_read(&frame[..600], 100, get_time(100));
-        assert_eq!(receive_time.estimate_arrival_time(get_time(100)), Some(get_time(500)));
-        assert_eq!(receive_time.estimate_arrival_time(get_time(200)), Some(get_time(1000)));
-
-        // This read completes the frame, and starts the next.
-        receive_time.record_read(&frame[..100], 500, get_time(500));
-        assert_eq!(receive_time.estimate_arrival_time(get_time(500)), None);
-        receive_time.record_read(&[], 900, get_time(600));
-        assert_eq!(receive_time.estimate_arrival_time(get_time(600)), None);
-        assert_eq!(receive_time.get_time(), Some(get_time(500)));
-    }
 }

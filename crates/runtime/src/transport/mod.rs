@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 pub(crate) use handshake::{Authenticator, HandshakeError, Purpose, Session};
 pub use link::LINK_QUEUE_BYTES_MAX;
-pub(crate) use link::{Link, LinkError, PartialReceiveTime};
+pub(crate) use link::{Link, LinkError, ReceiveProgress};
 pub use reserved_port::ReservedPort;
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};

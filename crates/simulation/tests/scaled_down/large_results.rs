@@ -97,7 +97,6 @@ fn measure_large_commit(transfer_duration: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "N831: a transfer of over 1.2 s is repeated")]
 fn deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine() {
     assert!(measure_large_commit(SECOND) <= Duration::from_millis(1300));
     let delay = measure_large_commit(Duration::from_millis(1700));

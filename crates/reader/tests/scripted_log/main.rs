@@ -1,11 +1,13 @@
 //! Drives a reader with scripted log servers, message by message.
 
+mod comparisons;
+
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, InputId, PartitionId, StreamId, TableId, append_change};
-use livejoin_progress::{Frontiers, TimelineHistory, Version};
+use livejoin_progress::{EpochHistory, EpochStart, Frontiers, TimelineHistory, Version, VersionProof};
 use livejoin_protocol::reader::*;
 use livejoin_protocol::record::*;
 use livejoin_protocol::{Address, Message};
@@ -18,11 +20,14 @@ struct Network {
     now: Instant,
     link_count: u64,
     open_links: BTreeMap<LinkId, Address>,
+    /// The links that have been asked for pushes, unlike those of loads and samples.
+    live_links: HashSet<LinkId>,
     requests: Vec<(LinkId, ReaderRequest)>,
     /// The links on which bytes of an incomplete message keep arriving.
     receiving_links: Vec<LinkId>,
     /// When those messages will be complete.
     arrival_time: Option<Instant>,
+    received_bytes: BTreeMap<LinkId, u64>,
     are_links_accepted: bool,
     unread_link: Option<LinkId>,
 }
@@ -44,6 +49,7 @@ impl Environment for Network {
 
     fn send_message(&mut self, link: LinkId, message: Message) {
         let Message::ReaderRequest(request) = message else { panic!("unexpected message {message:?}") };
+        self.live_links.extend(matches!(request, ReaderRequest::PushParts { .. }).then_some(link));
         self.requests.push((link, request));
     }
 
@@ -55,8 +61,8 @@ impl Environment for Network {
         self.receiving_links.contains(&link).then_some(self.now)
     }
 
-    fn estimate_arrival_time(&self, link: LinkId) -> Option<Instant> {
-        self.arrival_time.filter(|_| self.receiving_links.contains(&link))
+    fn get_received_bytes(&self, link: LinkId) -> u64 {
+        self.received_bytes.get(&link).copied().unwrap_or(0)
     }
 
     fn has_unread_input(&self, link: LinkId) -> bool {
@@ -107,6 +113,8 @@ impl Script {
             requests: Vec::new(),
             receiving_links: Vec::new(),
             arrival_time: None,
+            received_bytes: BTreeMap::new(),
+            live_links: HashSet::new(),
             are_links_accepted: false,
             unread_link: None,
         };
@@ -262,11 +270,13 @@ impl Script {
         self.reader.poll(&mut self.network);
     }
 
-    /// Returns the fetched ids of each link, in request order.
+    /// Returns the fetched ids of each link, in request order. It omits samples.
     fn take_fetches(&mut self) -> Vec<(LinkId, Vec<PartId>)> {
         let mut fetches: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
         for (link, request) in self.network.requests.drain(..) {
-            if let ReaderRequest::FetchParts { ids } = request {
+            if let ReaderRequest::FetchParts { ids } = request
+                && self.network.live_links.contains(&link)
+            {
                 fetches.entry(link).or_default().extend(ids);
             }
         }
@@ -675,6 +685,8 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
             requests: Vec::new(),
             receiving_links: Vec::new(),
             arrival_time: None,
+            received_bytes: BTreeMap::new(),
+            live_links: HashSet::new(),
             are_links_accepted: false,
             unread_link: None,
         };
@@ -732,10 +744,14 @@ fn keep_a_source_whose_input_the_reader_has_yet_to_read() {
 }
 
 #[test]
-fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
+fn keep_a_server_if_each_falls_behind_within_a_large_message() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     script.network.receiving_links.push(FEED);
-    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
+    assert_eq!(count_source_changes_on_a_slow_link(script), 0);
+
+    let mut script = Script::start_with_servers(usize::MAX, 5);
+    script.follow_stream_of_another_source();
+    assert_eq!(count_source_changes_on_a_slow_link(script), 0);
 }
 
 /// Commits one record per `interval_ms`, each of which takes `transfer_ms` on the feed's link. Returns the time at which the
@@ -769,27 +785,6 @@ fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64) -> Option<u64>
 #[test]
 fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
     assert_eq!(find_source_change_time_ms(1000, 700), None);
-}
-
-#[test]
-fn leave_a_source_whose_transfers_would_exceed_the_delivery_limit() {
-    assert_eq!(find_source_change_time_ms(5000, 2500), Some(400));
-    assert_eq!(find_source_change_time_ms(500, 700), Some(1100));
-}
-
-#[test]
-fn keep_a_backlog_source_if_the_other_replicas_were_left_for_their_lag() {
-    let mut script = Script::start_with_loaded_inputs(usize::MAX);
-    script.commit_backlog(60);
-    script.network.receiving_links.push(FEED);
-    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
-}
-
-#[test]
-fn stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided() {
-    let mut script = Script::start_with_servers(usize::MAX, 5);
-    script.follow_stream_of_another_source();
-    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
 }
 
 #[test]
@@ -847,45 +842,6 @@ fn fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving() {
 }
 
 #[test]
-fn replace_a_slow_backlog_source_once_if_no_answer_completes() {
-    let mut script = Script::start_with_loaded_inputs(usize::MAX);
-    let ids = script.commit_backlog(60);
-    assert_eq!(script.take_fetches(), [(FEED, ids.clone())]);
-
-    script.wait(Duration::ZERO);
-    script.network.receiving_links = vec![FEED, LinkId(2)];
-    for (step_count, expected_fetches) in [(22, vec![(LinkId(2), ids)]), (300, Vec::new())] {
-        for _ in 0..step_count {
-            script.network.now += Duration::from_millis(100);
-            script.send_batch(LinkId(3), None, Vec::new());
-        }
-        assert_eq!(script.take_fetches(), expected_fetches);
-        assert_eq!(script.metrics.source_changes.get(), 1);
-    }
-}
-
-#[test]
-fn double_the_timeout_of_each_next_backlog_source() {
-    let mut script = Script::start_with_loaded_inputs(usize::MAX);
-    let previous = script.head;
-    script.commit_backlog(400);
-    script.take_fetches();
-    let mut source = FEED;
-    let mut change_times_s = Vec::new();
-    for step in 1..=300 {
-        let parts = vec![create_part(previous.index + step, ISSUES, previous.version.position + step)];
-        script.respond(source, ReaderResponse::FetchedParts { parts, unavailable: Vec::new(), expired: Vec::new() });
-        script.wait(Duration::from_millis(50));
-        script.wait_without_messages(Duration::ZERO);
-        for (link, _) in script.take_fetches() {
-            source = link;
-            change_times_s.push(step / 20);
-        }
-    }
-    assert_eq!(change_times_s, [2, 6, 14]);
-}
-
-#[test]
 fn fetch_a_backlog_only_from_the_next_source_after_a_link_closes() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     let ids = script.commit_backlog(60);
@@ -915,7 +871,6 @@ fn fetch_a_backlog_part_from_every_replica_at_once_if_the_source_lacks_it() {
 }
 
 #[test]
-#[should_panic(expected = "N852: a load stays on a slow log server")]
 fn move_a_load_from_a_slow_server_to_an_idle_one() {
     let mut script = Script::start(1 << 20);
     script.request_follow();
