@@ -10,6 +10,10 @@ and gateways count any version of a later timeline as newer than their last prob
 **Fix.** The log discards only what `WalProof` shows to be lost: it forks at the divergence, and without one at its head. The estimate is deleted.
 Keeping it and making every table wait was rejected: new tabs would get no result during the reload, and engines would rewind for nothing.
 
-**Test.** `restore_no_deleted_row_during_the_reload_from_another_cluster`.
+A physical clone that has continued by logical replication has a revocation without its WAL, so that proof is wrong about its rows. After any rewind, the queries with a guard or a subscriber role
+therefore wait for the snapshot. A wait for such a commit is still answered with `rewound`.
+
+**Tests.** `restore_no_deleted_row_during_the_reload_from_another_cluster` and `restore_no_revoked_access_during_the_reload_from_a_clone`.
 
 **Cost.** Clients keep the lost commits between the newest proven anchor and the divergence until the snapshot arrives, and all of them if the WAL cannot be read. No wait for them is confirmed.
+After a failover that loses commits, a query with a guard or a policy keeps its last rows as `stale`, and a new tab gets none, until the reload ends.

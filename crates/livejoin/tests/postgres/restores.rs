@@ -605,3 +605,38 @@ fn restore_no_deleted_row_during_the_reload_from_another_cluster() {
     late_recorder.wait_for_rows(cluster, &vec![vec!["2".to_owned()], vec!["3".to_owned()]]);
     late_recorder.check_rows(|rows| assert_ne!(rows[0], ["1"]));
 }
+
+/// The promoted copy repeats the revocation, as logical replication would.
+#[test]
+fn restore_no_revoked_access_during_the_reload_from_a_clone() {
+    let mut database = Database::start(&format!(
+        "{SCHEMA} INSERT INTO items VALUES (1, 1);
+        CREATE TABLE members (user_id text PRIMARY KEY); INSERT INTO members VALUES ('1')"
+    ));
+    let queries_sql = format!(
+        "{QUERY};\n-- name: is_member\nSELECT 1 FROM members WHERE user_id = :jwt_sub;
+        \n-- name: guarded\n-- allow: is_member\n{QUERY}"
+    );
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    let run_guarded_query = || {
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+        let request = request.bearer_auth(create_token()).json(&json!({"query": "guarded"}));
+        block_on(async { request.send().await?.json::<Value>().await }).ok()
+    };
+    let copy = create_disk_copy(&database);
+    database.execute("DELETE FROM members; INSERT INTO items VALUES (2, 1)");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    let mut writer = None;
+    cluster.kill_source(|| {
+        promote_standby(&mut database, copy);
+        database.execute("DELETE FROM members");
+        writer = Some(OpenTransaction::start(&database, "INSERT INTO items VALUES (3, 1)"));
+    });
+    recorder.wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
+    assert_eq!(run_guarded_query().and_then(|response| response.get("rows").cloned()), None);
+    writer.unwrap().commit();
+    cluster.wait_until("the query is forbidden", || {
+        run_guarded_query().is_some_and(|response| response["error"]["code"] == "forbidden")
+    });
+}

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use livejoin_data::{ProvenLoss, Schema, TableId};
 use livejoin_progress::Version;
-use livejoin_sql::Application;
+use livejoin_sql::{Application, MUTATION_QUERY_NAME};
 use livejoin_writer::{BUILT_IN_TABLES, LoadRouter, RowCodec};
 use pg_walstream::format_lsn;
 
@@ -26,7 +26,16 @@ use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
-use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits, list_lookup_waits};
+use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, WaitReasons, add_query_waits, list_lookup_waits};
+
+/// Returns the waits of the queries with a guard or a policy after a rewind. A server that lacks a revocation's WAL may still
+/// have its effect, as a clone does that has continued by logical replication.
+fn list_access_waits(application: &Application) -> WaitReasons {
+    let has_subscriber_role = application.get_schema().definitions.subscriber.is_some();
+    let queries = application.list_queries().iter().filter(|query| query.name != MUTATION_QUERY_NAME);
+    let controlled_queries = queries.filter(|query| has_subscriber_role || query.guard.is_some());
+    controlled_queries.map(|query| (query.name.clone(), "its permissions are being reloaded")).collect()
+}
 
 impl Ingest<'_> {
     /// Forks the log. The caller waits for `is_flushed` before and after.
@@ -51,6 +60,9 @@ impl Ingest<'_> {
         let position = snapshot.as_ref().zip(proof.divergence_lsn).map_or(head.position, |(snapshot, lsn)| {
             (lsn + snapshot.lsn_offset).max(proof.surviving_position).max(snapshot.position).min(head.position)
         });
+        if position < head.position {
+            add_query_waits(&mut schema, &deployed, list_access_waits(&deployed));
+        }
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
             schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
