@@ -54,6 +54,7 @@ The waits are those for the retention: the disks hold 5 s of changes only up to 
   simulation passed, but the last job freed nothing and the merge repeated. `keep_exact_rows_after_every_job_of_interrupted_merges` now checks that it ends.
 - Pausing a repair only before its request was not enough, since one answer took the whole reserve: 17 of 30 seeds still failed.
 - On a nearly full disk each job waited for the next tick, because it needs a new measurement of the free space. The measurement now starts it.
+- Merges alone did not suffice: disks that work at 60% also need [copies](bugs/L15-no-space-for-a-copied-snapshot.md) without a second snapshot.
 
 ## Costs, and what stands in the way
 

@@ -2,8 +2,11 @@
 //!
 //! Fetching by id needs no complete replica, so it works when every replica lacks a different part. A request is either
 //! answered or its link is replaced, so requests have no timeouts of their own.
+//!
+//! A copied snapshot replaces the old one only once it is complete. If both do not fit on the disk, the replica frees the
+//! old data first and copies all of it, provided that both other replicas have it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::StreamId;
@@ -19,6 +22,8 @@ const FETCHED_ID_COUNT_MAX: usize = 4096;
 const CONCURRENT_COPY_COUNT_MAX: usize = 2;
 /// A part that has been missing for this many ticks makes the server unready.
 const OVERDUE_TICK_COUNT: usize = 20;
+/// How long a received file waits for a compaction to make space for it.
+const SPACE_WAIT_TICK_COUNT: usize = 20;
 
 #[derive(Default)]
 pub struct Repair {
@@ -31,6 +36,8 @@ pub struct Repair {
     fetch_links: Vec<LinkId>,
     /// By the shard and the stream of their gap.
     copies: BTreeMap<(u32, Option<StreamId>), ShardCopy>,
+    /// The keys of `copies` whose old data has been freed. A second time would only discard what was just copied.
+    discarded_keys: BTreeSet<(u32, Option<StreamId>)>,
     request_count: u64,
     /// The journal's end when nothing was first found lacking after the start.
     repaired_sequence: Option<Sequence>,
@@ -52,6 +59,12 @@ enum CopyPhase {
     Receiving {
         request: CopyRequest,
         image: Vec<u8>,
+    },
+    AwaitingSpace {
+        request: CopyRequest,
+        image: Vec<u8>,
+        outcome: CopyOutcome,
+        tick_count: usize,
     },
     /// The job yields `None` if the image is not intact.
     Writing {
@@ -91,14 +104,20 @@ impl Repair {
         if self.next_id.is_none() && self.fetch_links.is_empty() {
             (self.next_id, self.pass_count) = (Some(get_first_id_after(0)), self.pass_count + 1);
         }
-        for copy in self.copies.values_mut().filter(|copy| matches!(copy.phase, CopyPhase::Refused)) {
-            copy.phase = CopyPhase::Ready;
+        for copy in self.copies.values_mut() {
+            match &mut copy.phase {
+                CopyPhase::Refused => copy.phase = CopyPhase::Ready,
+                CopyPhase::AwaitingSpace { tick_count, .. } => *tick_count += 1,
+                CopyPhase::Ready | CopyPhase::Receiving { .. } | CopyPhase::Writing { .. } => {}
+            }
         }
     }
 
     pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<(), LogError> {
         self.fetch_missing_parts(environment, replica);
         self.finish_copies(environment, replica)?;
+        self.discard_replaced_data(replica);
+        self.write_images(replica);
         self.start_copies(environment, replica);
         if self.repaired_sequence.is_none()
             && let Some(head_index) = replica.confirmations.get_first_confirmed_head_index()
@@ -119,7 +138,7 @@ impl Repair {
         let due_index = self.recent_head_indexes.get(1).copied().unwrap_or(0);
         let is_due = |id: &PartId| {
             id.record_index <= due_index
-                && replica.storage.has_space_for_repair(0, id.record_index, replica.get_state())
+                && replica.storage.may_store_missing_parts(0, id.record_index, replica.get_state())
         };
         let mut ids = replica.storage.parts.list_missing_parts(first_id).take_while(is_due);
         let mut requests: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
@@ -150,7 +169,7 @@ impl Repair {
         let mut byte_count = 0;
         parts.retain(|(id, changes)| {
             byte_count += changes.len();
-            replica.storage.has_space_for_repair(byte_count, id.record_index, replica.get_state())
+            replica.storage.may_store_missing_parts(byte_count, id.record_index, replica.get_state())
         });
         if !parts.is_empty() && !replica.storage.is_full() {
             replica.metrics.repaired_parts.inc_by(parts.len() as u64);
@@ -169,10 +188,15 @@ impl Repair {
         }
     }
 
-    fn start_copies(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
+    fn start_copies(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) {
         let mut active_count = self.copies.values().filter(|copy| copy.is_active()).count();
         for &gap in replica.storage.parts.get_gaps() {
             self.copies.entry((gap.shard, gap.stream)).or_insert(ShardCopy::new(gap, None));
+        }
+        if self.copies.is_empty() {
+            self.discarded_keys.clear();
+        } else if active_count == 0 {
+            replica.storage.remove_staged_segments();
         }
         for (&(shard, _), copy) in &mut self.copies {
             if active_count < CONCURRENT_COPY_COUNT_MAX
@@ -209,11 +233,43 @@ impl Repair {
             return copy.advance_cursor(replica, outcome);
         }
         replica.metrics.copied_bytes.inc_by(image.len() as u64);
-        let number = replica.storage.allocate_file_number();
-        let job = replica.storage.submit_job(Lane::Maintenance, move |file_system| {
-            is_image_intact(&image).then(|| DataFile::write_image(file_system, number, &image)).transpose()
-        });
-        copy.phase = CopyPhase::Writing { job: Some(job), request, outcome };
+        copy.phase = CopyPhase::AwaitingSpace { request, image, outcome, tick_count: 0 };
+    }
+
+    /// Frees the old data of a copy that still lacks space after its wait, and then starts all copies again.
+    fn discard_replaced_data(&mut self, replica: &mut LogReplica) {
+        let Some((&key, &ShardCopy { gap, .. })) = self.copies.iter().find(|(key, copy)| {
+            matches!(&copy.phase, CopyPhase::AwaitingSpace { image, tick_count: SPACE_WAIT_TICK_COUNT.., .. }
+                if !replica.storage.has_space_for_repair(image.len()))
+                && !self.discarded_keys.contains(key)
+        }) else {
+            return;
+        };
+        let complete_index = replica.peers.find_complete_index(&replica.config).min(replica.get_state().head.index);
+        if gap.through_index <= complete_index
+            && !self.copies.values().any(|copy| matches!(copy.phase, CopyPhase::Writing { .. }))
+            && self.discarded_keys.insert(key)
+            && replica.storage.discard_streams_of_gap(replica.consensus.get_log_mut(), gap)
+        {
+            tracing::warn!(?gap, "the disk has no space for a peer's data beside the old; freeing that first");
+            self.copies.clear();
+        }
+    }
+
+    fn write_images(&mut self, replica: &mut LogReplica) {
+        for copy in self.copies.values_mut() {
+            let CopyPhase::AwaitingSpace { request, image, outcome, tick_count } = &mut copy.phase else { continue };
+            let storage = &mut replica.storage;
+            if storage.has_space_for_repair(image.len())
+                || (*tick_count >= SPACE_WAIT_TICK_COUNT && storage.has_space_for_file(image.len()))
+            {
+                let (number, image) = (storage.allocate_file_number(), std::mem::take(image));
+                let job = storage.submit_job(Lane::Maintenance, move |file_system| {
+                    is_image_intact(&image).then(|| DataFile::write_image(file_system, number, &image)).transpose()
+                });
+                copy.phase = CopyPhase::Writing { job: Some(job), request: *request, outcome: *outcome };
+            }
+        }
     }
 
     fn finish_copies(&mut self, environment: &mut dyn Environment, replica: &mut LogReplica) -> Result<(), LogError> {
@@ -253,7 +309,7 @@ impl ShardCopy {
     }
 
     fn is_active(&self) -> bool {
-        matches!(self.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. })
+        !matches!(self.phase, CopyPhase::Ready | CopyPhase::Refused)
     }
 
     fn advance_cursor(&mut self, replica: &mut LogReplica, outcome: CopyOutcome) {

@@ -235,6 +235,17 @@ impl BlockIndex {
         range
     }
 
+    /// Removes all blocks of `stream` that end at or before record `through_index`, and returns whether there were any.
+    pub fn remove_blocks_through(&mut self, stream: StreamId, through_index: u64) -> bool {
+        let Some(blocks) = self.streams.get_mut(&stream) else { return false };
+        let mut removed = blocks.take_part_blocks(|block| block.header.get_record_range().1 <= through_index);
+        if blocks.get_snapshot_index() <= through_index {
+            removed.extend(blocks.snapshot.drain(..).chain(blocks.manifest.take()));
+        }
+        blocks.examination = Examination::default();
+        removed.iter().inspect(|block| release_block(&mut self.files, block)).count() > 0
+    }
+
     /// Removes the staged segments whose snapshot id does not match `is_in_progress`, and returns whether there were any.
     pub fn remove_staged_segments(&mut self, is_in_progress: impl Fn(u64) -> bool) -> bool {
         let entries = self.staged_segments.extract_if(.., |(_, id), _| !is_in_progress(id.snapshot_id));

@@ -153,16 +153,8 @@ impl Storage {
     }
 
     /// Returns the free space that one job of a merge and then a relocation need.
-    fn get_compaction_bytes_min(&self) -> u64 {
+    pub(super) fn get_compaction_bytes_min(&self) -> u64 {
         self.config.get_job_bytes() + self.reserve.unit_bytes + self.get_flush_reserve_bytes()
-    }
-
-    /// Returns whether `byte_count` bytes of missing parts, up to that of record `record_index`, may be stored now. Commits do
-    /// not wait for a single full disk, so a repair would take the space that compaction needs. But no merge starts while a
-    /// part below the horizon is missing.
-    pub fn has_space_for_repair(&self, byte_count: usize, record_index: u64, state: &ReplicatedState) -> bool {
-        self.space.free_bytes >= self.get_compaction_bytes_min() + 2 * byte_count as u64
-            || (record_index <= state.horizon.index && !self.is_reclaiming_space())
     }
 
     fn get_garbage_limit(&self) -> GarbageLimit {

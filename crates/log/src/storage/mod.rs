@@ -23,6 +23,7 @@ mod merge_queue;
 mod parts;
 mod quarantine;
 mod record_file;
+mod repair_space;
 mod replay;
 mod reserve;
 mod row_sizes;
@@ -100,6 +101,8 @@ pub struct Storage {
     /// Present while `is_flush_behind` holds.
     flush_behind_since: Option<Instant>,
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
+    /// The id of the snapshots that the last job of `compaction` writes, if it belongs to a merge.
+    running_snapshot_id: Option<u64>,
     merges: MergeQueue,
     pub dropped_tables: DroppedTables,
     /// When to examine all streams again, because space is low or a merge ran out of it.
@@ -206,6 +209,7 @@ impl Storage {
             flush: None,
             flush_behind_since: None,
             compaction: None,
+            running_snapshot_id: None,
             merges: MergeQueue::default(),
             dropped_tables: Default::default(),
             merge_retry_at: None,
@@ -604,11 +608,8 @@ impl Storage {
     /// `is_copying` says whether a peer is sending blocks, which may complete a staged snapshot.
     pub fn start_maintenance(&mut self, log: &RecordLog, is_copying: bool, now: Instant) {
         self.scratch_spaces.remove_unused_spaces(&*self.disk);
-        if self.compaction.is_none()
-            && !is_copying
-            && self.blocks.remove_staged_segments(|snapshot_id| self.merges.is_writing_snapshot(snapshot_id))
-        {
-            self.update_file_list(None);
+        if !is_copying {
+            self.remove_staged_segments();
         }
         let durable_sequence = self.journal.durable_sequence;
         let is_unused = |(sequence, number): &mut (Sequence, Arc<u64>)| {
@@ -636,6 +637,10 @@ impl Storage {
     }
 
     fn start_compaction(&mut self, compaction: Compaction) {
+        self.running_snapshot_id = match &compaction {
+            Compaction::Merge(suspended, _) => Some(suspended.merge.target.snapshot_id),
+            Compaction::Clear { .. } | Compaction::Relocate(_) => None,
+        };
         let file_number = self.allocate_file_number();
         let reserved_bytes = self.get_flush_reserve_bytes();
         let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number, reserved_bytes);

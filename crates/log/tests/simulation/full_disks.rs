@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use livejoin_log::FileSystem;
 use rand::Rng;
 
 use crate::cluster::Cluster;
 use crate::faults::get_seeds;
+use crate::model::get_stream;
 
 const CAPACITY_BYTES: usize = 130_000;
 
@@ -94,4 +96,72 @@ fn continue_or_report_when_one_record_does_not_fit() {
     let has_progress = check_commit_progress(&mut cluster);
     let is_reported = cluster.list_statuses().iter().any(|status| status["is_out_of_disk_space"] == true);
     assert!(has_progress || is_reported);
+}
+
+/// Pauses a replica of the only busy stream until its peers have newer snapshots, and leaves it free space for less than
+/// its rows. Returns its index.
+fn start_with_outdated_server(seed: u64, server_count: usize) -> (Cluster, usize) {
+    println!("seed {seed}");
+    let mut cluster = Cluster::start_with_config(seed, server_count, |config| {
+        config.flush_bytes = 4000;
+        config.record_bytes_max = 2000;
+        config.retention = Duration::from_millis(500);
+    });
+    cluster.model.row_bytes_min = 4000;
+    cluster.model.busy_stream_count = Some(1);
+    cluster.readers.iter_mut().for_each(|reader| reader.has_load_limit = true);
+    let topology = &cluster.hosts[0].config.topology;
+    let server = topology.get_replicas(topology.get_shard(get_stream(0))).next().unwrap();
+    for _ in 0..2 {
+        cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+        cluster.wait_for_commits(150);
+        cluster.stop_writers();
+        cluster.run_for(2000);
+        cluster.paused_nodes.insert(server);
+        cluster.network.disconnect_node(server, false);
+    }
+    let disk = &cluster.hosts[server].disk;
+    _ = disk.remove_file("spare-journal");
+    disk.set_capacity(Some(disk.get_used_bytes() + 25_000));
+    cluster.paused_nodes.clear();
+    (cluster, server)
+}
+
+fn verify_catch_up(cluster: &mut Cluster, server: usize) {
+    cluster.wait_until_ready();
+    cluster.hosts[server].disk.set_capacity(None);
+    cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+    cluster.verify_convergence();
+}
+
+#[test]
+fn replace_old_snapshots_that_leave_no_space_for_their_copies() {
+    for seed in get_seeds() {
+        let (mut cluster, server) = start_with_outdated_server(seed, [3, 5][seed as usize % 2]);
+        for _ in 0..=seed % 3 {
+            cluster.crash_server(server);
+            cluster.start_server(server).unwrap();
+            let duration_ms = cluster.network.random.random_range(500..2500);
+            cluster.run_for(duration_ms);
+            assert_eq!(cluster.get_failure(server), None);
+        }
+        verify_catch_up(&mut cluster, server);
+    }
+}
+
+#[test]
+fn keep_old_snapshots_while_the_third_replica_may_lack_their_rows() {
+    let (mut cluster, server) = start_with_outdated_server(0, 3);
+    let third_server =
+        (1..3).map(|offset| (server + offset) % 3).find(|it| Some(*it) != cluster.find_leader()).unwrap();
+    cluster.paused_nodes.insert(third_server);
+    let list_blocks =
+        |cluster: &Cluster| cluster.hosts[server].server.as_ref().unwrap().list_block_locations(get_stream(0));
+    let block_count = list_blocks(&cluster).len();
+    cluster.network.connect_node(server);
+    cluster.run_for(10_000);
+    assert_ne!(cluster.list_statuses()[server]["shard_gap_count"], 0);
+    assert_eq!((list_blocks(&cluster).len(), cluster.get_failure(server)), (block_count, None));
+    cluster.paused_nodes.clear();
+    verify_catch_up(&mut cluster, server);
 }

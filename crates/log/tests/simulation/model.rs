@@ -41,6 +41,8 @@ pub struct Model {
     pub queued_applications: Vec<Bytes>,
     /// The size of the smallest generated row.
     pub row_bytes_min: usize,
+    /// If set, the other streams get no commits.
+    pub busy_stream_count: Option<u32>,
     /// Replaces the first application, whose first byte is above every real cluster version.
     pub cluster_version: Option<u8>,
 }
@@ -107,10 +109,10 @@ impl Model {
             version.position += 1;
             RecordBody::Deploy(application)
         } else {
-            let first_index = commits.len();
+            let (first_index, stream_count) = (commits.len(), self.busy_stream_count.unwrap_or(STREAM_COUNT));
             for _ in 0..random.random_range(1..8) {
                 version.position += 1;
-                commits.push(Rc::new(generate_commit(random, version.position, self.row_bytes_min)));
+                commits.push(Rc::new(generate_commit(random, version.position, stream_count, self.row_bytes_min)));
             }
             parts = build_parts(random, previous.index + 1, &commits[first_index..]);
             let build_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
@@ -124,8 +126,8 @@ impl Model {
 }
 
 /// Low stream numbers are busier.
-fn generate_commit(random: &mut impl Rng, position: u64, row_bytes_min: usize) -> Commit {
-    let number_max = random.random_range(0..STREAM_COUNT);
+fn generate_commit(random: &mut impl Rng, position: u64, stream_count: u32, row_bytes_min: usize) -> Commit {
+    let number_max = random.random_range(0..stream_count);
     let stream = get_stream(random.random_range(0..=number_max));
     let row = random
         .random_ratio(3, 4)

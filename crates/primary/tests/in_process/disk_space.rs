@@ -326,3 +326,22 @@ fn keep_space_on_a_server_whose_merge_has_not_fitted_once() {
         );
     }
 }
+
+#[test]
+fn catch_up_with_a_snapshot_that_does_not_fit_beside_the_old_one() {
+    const ROW_COUNT: u64 = 800;
+    let mut cluster = start_cluster_with_slow_scans(Some(Duration::from_secs(2)));
+    for id in 0..ROW_COUNT {
+        insert_row_during_slow_scans(&mut cluster, id).unwrap();
+    }
+    cluster.is_server_paused[0] = true;
+    for id in 0..ROW_COUNT / 2 {
+        // Commits may wait for an election or a merge.
+        _ = overwrite_row_during_slow_scans(&mut cluster, id);
+    }
+    cluster.run_for(Duration::from_secs(60));
+    cluster.is_server_paused[0] = false;
+    cluster.restart_server(0);
+    cluster.run_for(Duration::from_secs(100));
+    assert!(!cluster.has_server_failed(0) && cluster.is_server_ready(0), "server 0 has not caught up");
+}
