@@ -20,6 +20,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | L13 | fixed | [a server deleted the directory of another log](L13-foreign-directory.md) |
 | L14 | fixed | [`rewind --data-dir` rewinds another cluster](L14-environment-overrides-option.md) |
 | L15 | fixed | [a returning log server had no space for a peer's snapshot](L15-no-space-for-a-copied-snapshot.md) |
+| L16 | fixed | [a log server with a hung disk stayed ready](L16-ready-with-a-hung-disk.md) |
 | X1 | fixed | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
 | X2 | fixed | [a malformed guard annotation was ignored](X2-ignored-guard-annotation.md) |
 | X3 | fixed | [a guard that always had a row was accepted](X3-guard-with-constant-row.md) |

@@ -1,6 +1,6 @@
 //! The log server's state machine: routes messages to the services and orders the work of a poll.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_data::StreamId;
@@ -46,6 +46,8 @@ pub struct LogServer {
     deferred_committed_index: Option<u64>,
     next_tick_at: Option<Instant>,
     is_in_contact: bool,
+    /// Whether a journal write has exceeded `JOURNAL_WRITE_TIMEOUT` and not ended.
+    is_disk_unresponsive: bool,
     /// The ticks for which a draining server still tries to hand over its leadership.
     drain_tick_count: Option<u32>,
     /// Whether a draining voter has journaled its `CleanStop`. It then handles no input and sends nothing.
@@ -54,6 +56,8 @@ pub struct LogServer {
 }
 
 const DRAIN_TICK_COUNT: u32 = 20;
+/// A server is not ready beyond this, since commits would stop without one of the others.
+const JOURNAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl LogServer {
     /// Reads `disk`, blocking until that is done. `random` must differ between starts, and outside a simulation must
@@ -112,6 +116,7 @@ impl LogServer {
             deferred_committed_index: None,
             next_tick_at: None,
             is_in_contact: false,
+            is_disk_unresponsive: false,
             drain_tick_count: None,
             is_stopped: false,
             failure: None,
@@ -367,6 +372,7 @@ impl LogServer {
         }
         replica.storage.start_writes(replica.consensus.get_log(), now);
         self.is_in_contact = replica.consensus.is_in_contact(now);
+        self.is_disk_unresponsive = replica.storage.journal.get_running_write_duration(now) >= JOURNAL_WRITE_TIMEOUT;
         self.relay_reader_requests(environment);
         self.close_rejected_links(environment);
         Ok(has_work || self.deferred_committed_index.is_some() || self.replica.consensus.has_work())
@@ -573,7 +579,10 @@ impl Node for LogServer {
     }
 
     fn is_ready(&self) -> bool {
-        self.failure.is_none() && self.is_in_contact && self.repair.is_complete(&self.replica)
+        self.failure.is_none()
+            && self.is_in_contact
+            && !self.is_disk_unresponsive
+            && self.repair.is_complete(&self.replica)
     }
 
     fn get_application_version(&self) -> Option<ProtocolVersion> {
@@ -605,6 +614,7 @@ impl Node for LogServer {
             "leader_index": consensus.get_leader_index(),
             "term": consensus.get_term(),
             "is_in_contact": self.is_in_contact,
+            "is_disk_unresponsive": self.is_disk_unresponsive,
             "recovery": self.recovery.as_ref().map(|recovery| recovery.get_status(config)),
             "is_rebuilding": storage.quarantine.is_rebuilding(),
             "failure": self.failure.as_ref().map(LogError::to_string),

@@ -222,7 +222,12 @@ impl Journal {
 
     /// Returns the duration of the last write, or that of the write in flight once it is longer.
     pub fn get_write_delay(&self, now: Instant) -> Duration {
-        self.write_started_at.map_or(Duration::ZERO, |time| now - time).max(self.last_write_duration)
+        self.get_running_write_duration(now).max(self.last_write_duration)
+    }
+
+    /// Returns zero if no write is in flight.
+    pub fn get_running_write_duration(&self, now: Instant) -> Duration {
+        self.write_started_at.map_or(Duration::ZERO, |time| now - time)
     }
 
     /// Returns whether a write is needed and none is in flight.

@@ -330,6 +330,19 @@ fn acknowledge_no_part_before_it_is_durable() {
 }
 
 #[test]
+fn report_no_readiness_while_a_journal_write_hangs() {
+    let mut cluster = Cluster::start_with_config(1, 3, |config| config.flush_bytes = 1 << 20);
+    cluster.wait_for_commits(30);
+    cluster.wait_until_ready();
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    cluster.hosts[follower].is_disk_stalled = true;
+    cluster.run_for(6000);
+    assert_eq!((0..3).filter(|index| !cluster.is_ready(*index)).collect::<Vec<_>>(), [follower]);
+    cluster.hosts[follower].is_disk_stalled = false;
+    cluster.wait_until_ready();
+}
+
+#[test]
 fn commit_no_record_before_it_is_durable_on_a_quorum() {
     let mut cluster = start_loaded_cluster(1, 3);
     cluster.stop_writers();
