@@ -21,7 +21,7 @@ use crate::costs::CostMeter;
 use crate::engine::EngineConfig;
 use crate::fetches::Fetches;
 use crate::gateways::{Gateways, Subscriber};
-use crate::input_manager::InputManager;
+use crate::input_manager::{InputManager, create_source};
 use crate::load::LoadLevel;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
@@ -371,9 +371,21 @@ impl EngineReplica {
     pub fn apply_backlog_slice(&mut self, reader: &mut LogReader) {
         match self.backlog.apply_slice(&mut self.dataflow) {
             Ok(()) => {}
-            Err((input, DataflowError::NotRetained { .. })) => reader.reload_input(input, InvalidationCause::Rewind),
+            Err((input, DataflowError::NotRetained { .. })) => self.reload_rewound_input(reader, input),
             Err((input, error)) => self.report_violation(reader, input, &error),
         }
+    }
+
+    /// Handles a rewind that the history of `input` does not reach. With a base from before it, only the later changes are loaded.
+    fn reload_rewound_input(&mut self, reader: &mut LogReader, input: InputId) {
+        self.cancel_replacement(reader, input);
+        let source = create_source(self.application.get_schema(), input);
+        // An input that is not loaded has an invalidation among the reader's events already.
+        let bases = self.bases.as_mut().filter(|_| reader.is_input_loaded(input));
+        if let Some(rows) = bases.and_then(|bases| bases.revert_base(reader, source)) {
+            reader.offer_held_rows(input, rows);
+        }
+        reader.reload_input(input, InvalidationCause::Rewind);
     }
 
     fn report_violation(&self, reader: &mut LogReader, input: InputId, error: &DataflowError) {

@@ -194,6 +194,24 @@ impl Catalog {
         bases.rev().find(|base| is_usable(&base.version)).cloned()
     }
 
+    /// Makes the newest base of an adopted `input` for which `find_version` has a result the current one, at that version. Drops
+    /// the later bases, and gives the input `load_id`.
+    pub fn revert_base(
+        &mut self,
+        input: InputId,
+        load_id: u64,
+        find_version: impl Fn(&BaseVersion) -> Option<BaseVersion>,
+    ) -> Option<BaseVersion> {
+        let entry = self.inputs.get_mut(&input).filter(|entry| matches!(entry.schema, Schema::Adopted(_)))?;
+        let bases = Vec::from_iter(entry.old_bases.iter().map(|old| &old.base).chain([&entry.base]));
+        let (index, version) = (0..bases.len()).rev().find_map(|it| Some((it, find_version(&bases[it].version)?)))?;
+        entry.base = Base { version, layers: bases[index].layers.clone() };
+        entry.old_bases.truncate(index);
+        entry.load_id = load_id;
+        self.record_input(input);
+        Some(version)
+    }
+
     /// Replaces the layers of the current base by others with the same rows.
     pub fn set_layers(&mut self, input: InputId, layers: Layers) {
         let entry = self.inputs.get_mut(&input).expect("the work of an input ends with it");

@@ -67,9 +67,8 @@ pub(crate) struct Loads {
 
 impl Loads {
     pub fn start_load(&mut self, input: InputId, layout: Arc<Layout>, is_replacement: bool) {
-        self.last_load_id += 1;
         let load = Load {
-            id: self.last_load_id,
+            id: self.create_load_id(),
             layout,
             version: None,
             open_chunk: Chunk::default(),
@@ -80,6 +79,11 @@ impl Loads {
             replacement_layers: None,
         };
         self.loads.insert(input, load);
+    }
+
+    pub fn create_load_id(&mut self) -> u64 {
+        self.last_load_id += 1;
+        self.last_load_id
     }
 
     pub fn find_load(&mut self, input: InputId) -> Option<&mut Load> {

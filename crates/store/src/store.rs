@@ -292,6 +292,20 @@ impl Store {
         Some((BaseHandle::new(base.layers), base.version))
     }
 
+    /// Returns `input` to the newest of its bases for which `find_version` has a result, and returns that. Like `remove`, it then
+    /// cancels the reads and merges of `input`. Without such a base, it changes nothing.
+    pub fn revert_base(
+        &mut self,
+        input: InputId,
+        find_version: impl Fn(&BaseVersion) -> Option<BaseVersion>,
+    ) -> Option<BaseVersion> {
+        let version = self.catalog.revert_base(input, self.loads.create_load_id(), find_version)?;
+        self.merges.remove_input(input);
+        self.reads.resume_reads(input);
+        self.index_builds.schedule_input(input, &self.catalog);
+        Some(version)
+    }
+
     /// Starts to collect a history of `input`, which can be read by the indexes of `layout`. It affects no base.
     pub fn start_history(&mut self, id: HistoryId, input: InputId, layout: &StoredLayout) {
         self.histories.start_load(id, self.layouts.get_layout(input, layout));

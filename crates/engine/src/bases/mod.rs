@@ -14,6 +14,7 @@ mod eviction_pacer;
 mod merge_schedule;
 mod passive_changes;
 mod running_merges;
+mod surviving_base;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -24,7 +25,7 @@ use livejoin_data::InputId;
 use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
-use livejoin_reader::LogReader;
+use livejoin_reader::{HeldRows, InputSource, LogReader};
 use livejoin_store::{BaseVersion, JournalInterval, JournalRecord, ReplacementBase, Store, StoreEvent};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -35,6 +36,7 @@ pub(crate) use self::eviction_pacer::FULL_EVICTION_SWEEP_COUNT;
 use self::merge_schedule::MergeSchedule;
 use self::passive_changes::{PassiveChanges, Segment, is_bulk_record};
 use self::running_merges::RunningMerges;
+pub(crate) use self::surviving_base::find_surviving_version;
 use crate::backlog::{Backlog, VersionRange};
 use crate::record_parts::{merge_parts, order_parts};
 use crate::replica::STORED_HISTORY_DURATION;
@@ -113,6 +115,8 @@ enum BaseState {
         /// False if the merge has changes that the dataflow has skipped, so that the base on disk is too old for it.
         is_readable: bool,
     },
+    /// The store has returned to an earlier base, which outlasts the removal of the input that follows.
+    Reverted,
 }
 
 enum InputMode {
@@ -504,14 +508,27 @@ impl Bases {
         is_unread
     }
 
+    /// Returns to the newest base of the input of `source` that has no discarded change, if there is one. `remove_input` must
+    /// follow, and the next load can then continue from the returned rows, as after a restart.
+    pub fn revert_base(&mut self, reader: &LogReader, source: InputSource) -> Option<HeldRows> {
+        let is_loaded = |state: &&mut InputState| matches!(state.base, BaseState::Ready | BaseState::Merging { .. });
+        let state = self.states.get_mut(&source.input).filter(is_loaded)?;
+        let base = self.store.revert_base(source.input, |base| find_surviving_version(reader, source, base))?;
+        state.base = BaseState::Reverted;
+        Some(HeldRows { version: base.version, proof: base.proof? })
+    }
+
     pub fn remove_input(&mut self, input: InputId) {
-        let Some(state) = self.states.remove(&input) else { return };
+        let state = self.states.remove(&input);
+        if state.as_ref().is_none_or(|state| state.base != BaseState::Reverted) {
+            self.store.remove(input);
+        }
+        let Some(state) = state else { return };
         self.sorting_count -= usize::from(state.base == BaseState::Sorting);
         self.passive_bytes -= state.get_passive_bytes();
         self.running_merges.remove_input(input);
         self.pending_reads.remove(&input);
         self.merge_schedule.remove_request(input);
-        self.store.remove(input);
     }
 
     /// Passes the layouts after a deploy to the store. Returns the inputs whose base lacks a readable column, which must be

@@ -19,6 +19,7 @@ use livejoin_store::{
     BaseHandle, BaseVersion, HistoryId, HistoryPart, HistoryStart, Store, StoreConfig, StoreError, StoreEvent,
 };
 
+use crate::bases::find_surviving_version;
 use crate::fetches::FetchId;
 
 /// The loads that the log serves at a time. One that waits for an unavailable stream does not count.
@@ -300,19 +301,12 @@ fn find_base(
     layout: &StoredLayout,
     versions: RangeInclusive<Version>,
 ) -> Option<(BaseHandle, HeldRows)> {
-    let timelines = &reader.get_log_state()?.timelines;
-    if timelines.is_discarded(*versions.end()) {
+    if reader.get_log_state()?.timelines.is_discarded(*versions.end()) {
         return None;
     }
-    let get_surviving_position =
-        |base: &BaseVersion| timelines.get_surviving_position(base.version, timelines.get_current_timeline());
-    // A rewind lowers `last_change_position` of a later base that still holds the discarded changes, but that has no proof.
-    let is_in_history = |base: &BaseVersion| {
-        base.proof.is_some()
-            && base.version.position >= source.get_start_position()
-            && base.last_change_position <= get_surviving_position(base)
-    };
+    let find_version = |base: &BaseVersion| find_surviving_version(reader, source, base);
+    let is_in_history = |base: &BaseVersion| find_version(base).is_some();
     let (handle, base) = store.find_base(source.input, *versions.start(), &layout.list_columns(), is_in_history)?;
-    let version = Version::new(base.version.timeline, get_surviving_position(&base));
-    Some((handle, HeldRows { version, proof: base.proof? }))
+    let BaseVersion { version, proof, .. } = find_version(&base)?;
+    Some((handle, HeldRows { version, proof: proof? }))
 }

@@ -57,7 +57,6 @@ fn measure_rewind(simulation: &mut Simulation, client: &Client, commit_age: Dura
 }
 
 #[test]
-#[should_panic(expected = "TIME3: a rewind past a commit of over 90 s ago loads its input again")]
 fn load_no_input_for_a_rewind_within_the_retention() {
     let [recent_load_count, old_load_count] = [5, 95].map(|commit_age_s| {
         let (mut simulation, client) = start_beside_stored_comments(100, 1);
@@ -67,6 +66,29 @@ fn load_no_input_for_a_rewind_within_the_retention() {
     });
     assert_eq!(recent_load_count, 0);
     assert_eq!(old_load_count, 0, "TIME3: a rewind past a commit of over 90 s ago loads its input again");
+}
+
+#[test]
+fn load_no_input_for_a_rewind_of_changes_that_its_base_contains() {
+    for (inserted_count, commit_age_s) in [(0, 200), (0, 320), (2000, 200)] {
+        let (mut simulation, client) = start_beside_stored_comments(100, 1);
+        // The base that precedes the rewind lacks this comment, or is not the first.
+        commit_operations(&mut simulation, [create_comment(-2, 0)]);
+        client.wait_for_answer(&mut simulation);
+        simulation.run_for(commit_age_s * SECOND / 2);
+        let metrics = simulation.cluster.engine_metrics.clone();
+        let (loaded_count, adopted_count) = (metrics.loaded_inputs.get(), metrics.adopted_bases.get());
+        let Version { timeline, position } = simulation.history.get_head().point.version;
+        commit_operations(&mut simulation, (1000..=1000 + inserted_count).map(|id| create_comment(id, 0)));
+        simulation.run_for(commit_age_s * SECOND);
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+        simulation.run_for(5 * SECOND);
+        assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
+        assert_eq!((metrics.loaded_inputs.get(), metrics.adopted_bases.get()), (loaded_count, adopted_count + 1));
+        simulation.verify_convergence();
+        restart_engine(&mut simulation, false);
+        simulation.verify_convergence();
+    }
 }
 
 /// Returns the delivery time after a rewind of one row beside `comment_count` others, on a disk of 200 kB/s.
