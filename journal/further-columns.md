@@ -17,7 +17,7 @@ about 250 µs per view: 30 s for the 125,000 views and standbys of an engine at 
 | Replace one replica at a time, and promote standbys | The same work, more states in the gateway, and nothing for a single engine. An [earlier attempt](bugs/O1-reload-after-a-deploy.md) failed |
 | Keep the old arrangement for the old plans, beside a new one | Each change is applied twice until the last old view closes, and each deploy adds a generation |
 | Treat old rows like narrow rows, and widen them when a new plan reads them | Whether a row is whole would depend on its reader, in every operator |
-| The source announces its copy, and engines load it before the switch | No step may wait for all engines, so the source would have to guess the time. The views would still end together |
+| Engines load the source's copy as a further input before the switch | The views would still end together |
 | The source rewrites the rows under the old id | Every row of the table passes through the engines' live path as an update |
 | **Widen the rows in place, and keep the input across the switch** | Chosen |
 
@@ -44,6 +44,11 @@ streams from exactly the deploy's record, with true record boundaries, so a log 
 of the changes since the switch would have lost those boundaries, and could have shown half a transaction. A base from before the switch is not continued after a restart. A resume reads
 the copy that held its position, which also fixes [N151](bugs/N151-resume-across-a-copy.md).
 
+**Preloading** (`crates/writer/src/approval.rs`). A changed query that reads the further column would still wait for the load. So for a table of 50,000 rows or more, the writer first deploys the
+old queries with `Schema::upcoming_columns`, which engines add to their layouts. A source makes its copy live for that. The deploy then waits for an *approval*. The writer's state
+machine knows no engines, so its I/O shell asks the monitor. An engine that is not ready, or makes no progress for 20 s, is not awaited. The wait only saves time: a deploy that
+is approved early is as exact as one without it. A deploy that fails takes the columns away again.
+
 ## Results
 
 `livejoin bench --scale 0.03 --history-scale 0.3 --partition-count 300 --engines 2 --duration 30 --fault 3s:deploy:DIR`, where the deploy adds a query of `issues.description`. It ran on four cores
@@ -58,6 +63,7 @@ of a shared and overloaded machine, once each. The figure is the slowest deliver
 
 - Operators keep the rows that they hold until those change, so such a row is in memory twice.
 - No merge of an input starts while it is replaced. Its changes wait in memory, and a bulk write meanwhile pauses it.
-- A query that reads the further column waits for its partition's load, and up to 2 s more while standbys there pass `V`.
+- A deploy takes as long as the slowest engine's load. Of a smaller table, a query that reads the further column waits for its partition's load, and up to 2 s more while standbys there pass `V`.
+- A deploy that reads a further *table* still switches before the engines have it.
 - A rewind to before the end of a widening loads that input again.
 - A copy is not equal if a read column changes its type or has unreadable values, or before `finalize-upgrade`. Its queries then wait for the load, as before.

@@ -504,7 +504,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | LEAK15 | fixed | [a command sent the admin token to a proxy](LEAK15-admin-token-sent-to-proxy.md) |
 | WRONG1 | fixed | [`livejoin.mutations` confirmed a lost commit](WRONG1-lost-mutation-confirmed.md) |
 | WRONG2 | fixed | [an error of a half-applied transaction ended subscriptions](WRONG2-failure-of-half-a-transaction.md) |
-| WRONG3 | **partly fixed** | [rows of `livejoin.mutations` vanished](WRONG3-mutation-rows-vanish.md) |
+| WRONG3 | fixed | [rows of `livejoin.mutations` vanished](WRONG3-mutation-rows-vanish.md) |
 | WRONG4 | fixed | [an optimistic row showed twice](WRONG4-doubled-optimistic-row.md) |
 | WRONG5 | fixed | [`loadMore` brought deleted rows back](WRONG5-load-more-from-cache.md) |
 | WRONG7 | fixed | [another overload ran than in PostgreSQL](WRONG7-unsupported-overload.md) |
@@ -522,7 +522,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | PG6 | fixed | [a query that failed for 5 s lost its tables](PG6-failed-query-discards-tables.md) |
 | TIME1 | fixed | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
 | TIME2 | fixed | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
-| TIME3 | **open** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
+| TIME3 | **partly fixed** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
 | TIME4 | fixed | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
 | TIME5 | fixed | [the first rewind of a stored row sorts its whole input](TIME5-rewind-builds-indexes.md) |
 | TIME6 | fixed | [the crash of one engine makes the others unready](TIME6-crash-makes-all-engines-unready.md) |
@@ -570,7 +570,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T106 | fixed | [a change between 0 and -0 inside an array was dropped](T106-nested-negative-zero.md) |
 | T201 | fixed | [a source built on an interrupted restore](T201-source-on-interrupted-restore.md) |
 | T202 | fixed | [a reload completed a deploy that had to fail](T202-reload-adopts-failing-deploy.md) |
-| T203 | **open** | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
+| T203 | fixed | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
 | TOOL26 | fixed | [the documented config map omitted `queries/`](TOOL26-config-map-omits-query-files.md) |
 | T1901 | fixed | [HAProxy ran a query that timed out 11 times](T1901-haproxy-repeats-timeouts.md) |
 | T305 | **partly fixed** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
@@ -647,7 +647,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1201 | fixed | [a partition has no engine while both its replicas keep their placement](T1201-both-replicas-keep-their-placement.md) |
 | T1202 | **partly fixed** | [JSON documents take more of an engine's disk than in `540a432`](T1202-json-rows-take-more-disk.md) |
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
-| T1501 | **open** | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |
+| T1501 | fixed | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 

@@ -7,8 +7,9 @@
 
 **Cause.** `serve_deploy` checks once that the queries are unused, and then submits the deploy with every breaking change allowed.
 
-**State.** Open. No fix has been attempted. The request would have to carry the checked names, and be checked again after a wait. `livejoin deploy` and `"allow_breaking":
-false` are not affected.
+**Fix.** Such a deploy waits for an [approval](../further-columns.md#design) once it is ready. Its breaking changes are computed against the queries that are deployed then, and the
+engines are asked again. A subscription that opens between their last report and the commit still ends, as any that comes later.
 
-**Test.** The expected failure `keep_a_query_that_gets_a_subscription_while_its_removal_is_pending` among the PostgreSQL tests. The simulated primary has the same code,
-and no test.
+**Cost.** A deploy that removes a query without `allow_breaking` takes about 2 s longer.
+
+**Tests.** `keep_a_query_that_gets_a_subscription_while_its_removal_is_pending` among the PostgreSQL tests, and `hold_a_deploy_that_removes_a_query_until_its_approval` in `crates/primary`.

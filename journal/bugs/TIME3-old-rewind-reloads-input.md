@@ -7,6 +7,9 @@
 **Cause.** An engine undoes changes from its history in memory, which covers `STORED_HISTORY_DURATION`, and less after a bulk import. It does not use its older bases or
 the log for that.
 
-**State.** Open. No fix has been attempted.
+**Fix.** The store keeps its earlier bases for resumes. The engine returns to the newest one without a discarded change (`Store::revert_base`), and offers it to the reader as held
+rows, as after a restart. So only the changes since that base are read. A longer history in memory was rejected: it costs memory in proportion to the write rate, all the time.
 
-**Test.** The expected failure `load_no_input_for_a_rewind_within_the_retention` in `crates/simulation`. After 5 s, the same rewind loads nothing.
+**What remains.** The views of that input are computed again. The input is still loaded if no base precedes the fork: the engine has loaded it or a further column of it since, or has no store.
+
+**Tests.** `load_no_input_for_a_rewind_within_the_retention` and `load_no_input_for_a_rewind_of_changes_that_its_base_contains` in `crates/simulation`.

@@ -1,6 +1,6 @@
 //! Tables, columns and partitioning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_progress::{ProtocolRange, ProtocolVersion};
@@ -61,6 +61,10 @@ pub struct Schema {
     /// Empty below cluster version 13, whose gateways ignore it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub waiting_queries: BTreeMap<String, String>,
+    /// By the id of a table or routing that queries read: the further columns that a pending deploy will read there, and that the
+    /// log already has. Engines load them in advance. Empty below cluster version 13.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub upcoming_columns: BTreeMap<TableId, BTreeSet<usize>>,
 }
 
 /// Streams of one table or routing.
@@ -176,6 +180,7 @@ impl Default for Schema {
             complete_position: 0,
             waiting_streams: Vec::new(),
             waiting_queries: BTreeMap::new(),
+            upcoming_columns: BTreeMap::new(),
             upstream_forks: BTreeMap::new(),
             proven_loss: None,
             query_refusals: BTreeMap::new(),
@@ -195,10 +200,12 @@ impl Schema {
     pub fn use_first_copy_ids(&mut self) {
         let first_ids =
             BTreeMap::from_iter(self.tables.iter().filter_map(|it| Some((it.id, it.equal_copies.first()?.id))));
-        let find_id = |id| Some(first_ids.get(&id).copied().unwrap_or(id));
+        let get_first_id = |id| first_ids.get(&id).copied().unwrap_or(id);
+        let upcoming_columns = std::mem::take(&mut self.upcoming_columns).into_iter();
+        self.upcoming_columns = upcoming_columns.map(|(id, columns)| (get_first_id(id), columns)).collect();
         let routes = self.routings.iter_mut().map(|it| &mut it.route);
         for route in routes.chain(self.replicated_routes.iter_mut().map(|it| &mut it.route)) {
-            *route = route.replace_tables(find_id).expect("every table has an id");
+            *route = route.replace_tables(|id| Some(get_first_id(id))).expect("every table has an id");
         }
         for table in &mut self.tables {
             table.id = table.equal_copies.first().map_or(table.id, |copy| copy.id);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Change, InputId, PartitionId};
+use livejoin_data::{Change, InputId, PartitionId, Schema};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
@@ -47,10 +47,21 @@ pub(crate) fn merge_layouts<'a>(programs: impl Iterator<Item = &'a Program>) -> 
 }
 
 impl Inputs {
-    /// Each input that `programs` read loses the other columns. Any other input keeps all, since it may be read again.
-    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>, resources: &mut Resources) {
+    /// Each input that `programs` read loses the columns that neither they nor a pending deploy of `schema` read. Any other input keeps
+    /// all, since it may be read again.
+    pub fn set_programs<'a>(
+        &mut self,
+        programs: impl Iterator<Item = &'a Program>,
+        schema: &Schema,
+        resources: &mut Resources,
+    ) {
         self.apply_staged_changes(resources);
         self.layouts = merge_layouts(programs);
+        for (kind, layout) in &mut self.layouts {
+            if let Some(columns) = schema.upcoming_columns.get(&kind.table) {
+                Arc::make_mut(layout).add_columns(columns.iter().copied());
+            }
+        }
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
         // The streams of a table share their layouts. An entry keeps its key's address from being reused.
         let mut intersections = FxHashMap::default();

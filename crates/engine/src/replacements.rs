@@ -51,20 +51,24 @@ struct Replacement {
 }
 
 #[derive(Default)]
-pub(crate) struct Replacements(BTreeMap<InputId, Replacement>);
+pub(crate) struct Replacements {
+    inputs: BTreeMap<InputId, Replacement>,
+    /// The size of all snapshots so far, from which a writer sees that its deploy makes progress.
+    pub loaded_bytes: u64,
+}
 
 impl Replacements {
     pub fn has_snapshot(&self, input: InputId, snapshot: SnapshotId) -> bool {
-        self.0.get(&input).is_some_and(|it| matches!(it.state, ReplacementState::Loading(_, id) if id == snapshot))
+        self.inputs.get(&input).is_some_and(|it| matches!(it.state, ReplacementState::Loading(_, id) if id == snapshot))
     }
 
     fn count_loading_inputs(&self) -> usize {
         use ReplacementState::{Loading, Preparing, Writing};
-        self.0.values().filter(|it| matches!(it.state, Preparing(_) | Loading(..) | Writing(_))).count()
+        self.inputs.values().filter(|it| matches!(it.state, Preparing(_) | Loading(..) | Writing(_))).count()
     }
 
     fn list_inputs(&self, predicate: impl Fn(InputId, &Replacement) -> bool) -> Vec<InputId> {
-        self.0.iter().filter(|(input, it)| predicate(**input, it)).map(|(input, _)| *input).collect()
+        self.inputs.iter().filter(|(input, it)| predicate(**input, it)).map(|(input, _)| *input).collect()
     }
 }
 
@@ -86,14 +90,18 @@ impl EngineReplica {
     /// This may reload an input, so the reader's events must be applied before the dataflow runs again.
     pub fn replace_stale_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
         let mut deadline = None;
-        let count_max = if self.load_level == LoadLevel::Current { LOADING_COUNT_MAX } else { 0 };
+        let count_max = match self.load_level {
+            LoadLevel::Current => LOADING_COUNT_MAX,
+            LoadLevel::FetchBacklog | LoadLevel::Recovering => 1,
+            LoadLevel::Behind | LoadLevel::Overloaded => 0,
+        };
         let mut free_count = count_max.saturating_sub(self.replacements.count_loading_inputs());
         while let Some(input) = self.inputs.pop_stale_input(free_count > 0) {
             free_count = free_count.saturating_sub(1);
             if reader.is_input_loaded(input) {
                 let layout = self.dataflow.get_stored_layout(input);
                 self.replacements
-                    .0
+                    .inputs
                     .entry(input)
                     .or_insert(Replacement { layout, state: ReplacementState::AwaitingInput });
             } else {
@@ -117,7 +125,7 @@ impl EngineReplica {
         now: Instant,
     ) -> Option<Instant> {
         let Self { replacements, dataflow, backlog, bases, .. } = self;
-        let Replacement { layout, state } = replacements.0.get_mut(&input).expect("it is listed");
+        let Replacement { layout, state } = replacements.inputs.get_mut(&input).expect("it is listed");
         let is_writing = matches!(state, ReplacementState::Loading(..) | ReplacementState::Writing(_));
         if is_writing && bases.as_mut().is_some_and(|bases| bases.get_store_mut().are_writes_paused()) {
             tracing::warn!(?input, "no room for a second base: dropping the input before its reload");
@@ -175,7 +183,7 @@ impl EngineReplica {
             ReplacementState::Finishing(base) => match dataflow.try_finish_widening(input, base.last_change_position) {
                 WideningOutcome::AwaitingRows => return None,
                 WideningOutcome::Finished => {
-                    replacements.0.remove(&input);
+                    replacements.inputs.remove(&input);
                     bases.iter_mut().for_each(|bases| bases.end_replacement(dataflow, input));
                     self.metrics.loaded_inputs.inc();
                     self.inputs.handle_input_loaded(input);
@@ -190,6 +198,7 @@ impl EngineReplica {
     }
 
     pub fn load_replacement_rows(&mut self, input: InputId, rows: Bytes) {
+        self.replacements.loaded_bytes += rows.len() as u64;
         self.dataflow.widen_rows(input, ChangeReader::new(&rows));
         self.bases.iter_mut().for_each(|bases| bases.get_store_mut().add_rows(input, rows.clone()));
     }
@@ -198,7 +207,7 @@ impl EngineReplica {
         let SnapshotOutcome::Complete { last_change_position } = outcome else {
             return self.abandon_replacement(reader, input);
         };
-        let state = &mut self.replacements.0.get_mut(&input).expect("it has a snapshot").state;
+        let state = &mut self.replacements.inputs.get_mut(&input).expect("it has a snapshot").state;
         let version = state.find_version().expect("a snapshot has a version");
         let base = BaseVersion { version, last_change_position, proof: reader.create_proof(input, version) };
         *state = match &mut self.bases {
@@ -245,7 +254,7 @@ impl EngineReplica {
 
     /// Returns whether `input` had a replacement.
     pub fn cancel_replacement(&mut self, reader: &mut LogReader, input: InputId) -> bool {
-        let Some(Replacement { state, .. }) = self.replacements.0.remove(&input) else { return false };
+        let Some(Replacement { state, .. }) = self.replacements.inputs.remove(&input) else { return false };
         if let ReplacementState::Loading(_, snapshot) = state {
             reader.cancel_snapshot(snapshot);
         }

@@ -93,6 +93,7 @@ impl Engine {
             "input_count": statistics.input_count,
             "loading_input_count": replica.get_loading_count(),
             "stale_input_count": replica.inputs.get_stale_count(),
+            "replacement_bytes": replica.replacements.loaded_bytes,
             "row_count": statistics.row_count,
             "arrangement_bytes": statistics.arrangement_bytes,
             "view_count": replica.views.get_view_count(),

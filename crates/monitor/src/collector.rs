@@ -161,6 +161,8 @@ impl Collector {
             connection_count: status.and_then(|status| status.connection_count),
             view_count: status.and_then(|status| status.view_count),
             row_count: status.and_then(|status| status.row_count),
+            stale_input_count: status.map_or(0, |status| status.stale_input_count),
+            replacement_bytes: status.map_or(0, |status| status.replacement_bytes),
         }
     }
 

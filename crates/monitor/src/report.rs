@@ -84,6 +84,8 @@ pub(crate) struct RoleStatus {
     pub pending_deploy: Option<String>,
     /// The inputs that an engine has yet to reload with the columns of the newest deploy.
     pub stale_input_count: u64,
+    /// The bytes that it has read for such reloads since its start.
+    pub replacement_bytes: u64,
     /// Why a PostgreSQL source's latest session ended.
     pub error: Option<String>,
     pub is_leader: bool,

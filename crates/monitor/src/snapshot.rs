@@ -120,6 +120,11 @@ pub struct NodeSummary {
     pub connection_count: Option<u64>,
     pub view_count: Option<u64>,
     pub row_count: Option<u64>,
+    /// The inputs that an engine has yet to load with further columns, and the bytes that it has read for such loads.
+    #[serde(default)]
+    pub stale_input_count: u64,
+    #[serde(default)]
+    pub replacement_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -230,6 +230,18 @@ impl Mapping {
         Arc::new(Self { tables: read_tables.chain(unread_tables).collect(), ..Self::clone(&self) })
     }
 
+    /// Returns the mapping of the same table as `other`, with the columns that the log gets under `other` too.
+    pub fn extend_table(&self, other: &TableMapping) -> Option<TableMapping> {
+        // `build` does not find every problem, so an extended mapping would hide one.
+        let TableMapping { table, upstream, .. } =
+            &**self.find_table(&other.table.name).filter(|it| it.problem.is_none())?;
+        let columns =
+            Vec::from_iter(other.list_stored_columns().filter(|index| !other.private_columns.contains(index)));
+        let is_visible = |&index: &usize| table.columns.get(index).is_some_and(|column| !column.is_dropped);
+        (upstream.id == other.upstream.id && columns.iter().all(is_visible))
+            .then(|| TableMapping::build(&self.application, table, upstream, self.catalog_lsn, &columns))
+    }
+
     pub fn find_table(&self, name: &str) -> Option<&Arc<TableMapping>> {
         self.tables.iter().find(|mapping| mapping.table.name == name)
     }
@@ -449,6 +461,7 @@ fn build_schema(
         complete_position: 0,
         waiting_streams: Vec::new(),
         waiting_queries: BTreeMap::new(),
+        upcoming_columns: BTreeMap::new(),
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),

@@ -15,18 +15,18 @@ use livejoin_cluster::Role;
 use livejoin_progress::Version;
 use livejoin_runtime::{Monitor, NodeOptions, NodeRuntime, RemoteHandle, Secret, build_error_response};
 use livejoin_sql::{ApplicationSource, BreakingChanges};
-use livejoin_writer::{ReplicaWorkers, RowFile, RowFileConfig};
+use livejoin_writer::{ApprovalConfig, PreparedDeploy, ReplicaWorkers, RowFile, RowFileConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Mutex, Notify, oneshot, watch};
 
 use crate::connection::PostgresUrl;
 use crate::metrics::SourceMetrics;
 use crate::session::{SessionConfig, run_sessions};
 use crate::settings::prefetch_zones;
 use crate::setup::SlotName;
-use crate::source::{DeployError, Source, SourceConfig};
+use crate::source::{DeployError, DeployId, Source, SourceConfig};
 use crate::standby_check::StandbyCheck;
 use crate::status::{StatusParameters, StatusService};
 
@@ -227,14 +227,17 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
     };
     let files =
         ApplicationSource { schema_sql: schema.unwrap_or_default(), queries_sql: queries, config_toml: configuration };
-    let mut outcome = deploy_files(&service, files.clone(), allow_breaking == Some(true)).await;
+    let mut outcome = deploy_files(&service, files.clone(), allow_breaking == Some(true), false).await;
     if let (Ok(Err(DeployError::BreakingChanges(changes))), None) = (&outcome, allow_breaking)
         && service.monitor.are_queries_unused(&changes.list_query_names()).await
     {
-        outcome = deploy_files(&service, files, true).await;
+        outcome = deploy_files(&service, files, true, true).await;
     }
     match outcome {
-        Ok(Ok(version)) => Json(json!({"version": version})).into_response(),
+        Ok(Ok(version)) => {
+            service.monitor.wait_for_gateways(version).await;
+            Json(json!({"version": version})).into_response()
+        }
         Ok(Err(DeployError::InvalidApplication(message))) => {
             build_error_response(StatusCode::BAD_REQUEST, "invalid_application", &message)
         }
@@ -245,31 +248,63 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
     }
 }
 
-/// The outer error says that this source is not active.
+/// With `needs_unused_queries`, the deploy may break only queries without views. The outer error says that this source is not active.
 async fn deploy_files(
-    service: &Service,
+    service: &Arc<Service>,
     files: ApplicationSource,
     allow_breaking: bool,
+    needs_unused_queries: bool,
 ) -> Result<Result<Version, DeployError>, &'static str> {
     let order_guard = service.deploy_order.lock().await;
     let settings = service.source.call(|source, _| source.get_deployed_settings()).await.unwrap_or_default();
     _ = service.session_runtime.spawn(prefetch_zones(service.url.clone(), files.queries_sql.clone(), settings)).await;
-    let request = service.source.call(move |source, environment| {
-        let generation = source.get_generation()?;
-        Some((generation, source.get_ingest(environment, generation)?.request_deploy(files, allow_breaking)))
+    // The deploy needs its approval also if the client disconnects, which drops this future.
+    let (service, (queued_sender, queued)) = (service.clone(), oneshot::channel());
+    let outcome = tokio::spawn(async move {
+        let request = service.source.call(move |source, environment| {
+            let generation = source.get_generation()?;
+            let mut ingest = source.get_ingest(environment, generation)?;
+            let id = ingest.request_deploy(files, allow_breaking);
+            ingest.require_approval(ApprovalConfig::default(), needs_unused_queries);
+            Some((generation, id))
+        });
+        let (generation, id) = request.await.ok().flatten().ok_or("this source is a standby")?;
+        _ = queued_sender.send(());
+        wait_for_deploy(service, generation, id).await
     });
-    let (generation, id) = request.await.ok().flatten().ok_or("this source is a standby")?;
+    _ = queued.await;
     drop(order_guard);
+    outcome.await.unwrap_or(Err("this source has stopped"))
+}
+
+async fn wait_for_deploy(
+    service: Arc<Service>,
+    generation: u64,
+    id: DeployId,
+) -> Result<Result<Version, DeployError>, &'static str> {
     loop {
         tokio::time::sleep(DEPLOY_POLL_INTERVAL).await;
         let poll = service.source.call(move |source, environment| {
-            source.get_ingest(environment, generation).map(|mut ingest| ingest.take_deploy_outcome(id))
+            let mut ingest = source.get_ingest(environment, generation)?;
+            Some((ingest.take_deploy_outcome(id), ingest.take_prepared_deploy(id)))
         });
         let message = "this source became a standby, and the deploy may not have happened; repeat it";
-        if let Some(outcome) = poll.await.ok().flatten().ok_or(message)? {
-            return Ok(outcome);
+        match poll.await.ok().flatten().ok_or(message)? {
+            (Some(outcome), _) => return Ok(outcome),
+            (None, Some(deploy)) => _ = tokio::spawn(approve_deploy(service.clone(), generation, id, deploy)),
+            (None, None) => {}
         }
     }
+}
+
+async fn approve_deploy(service: Arc<Service>, generation: u64, id: DeployId, deploy: PreparedDeploy) {
+    let is_approved =
+        service.monitor.approve_deploy(deploy.find_preloaded_version(), &deploy.list_broken_queries()).await;
+    let (version, answer) = (deploy.version, deploy.into_answer(is_approved));
+    let call = service.source.call(move |source, environment| {
+        source.get_ingest(environment, generation).map(|mut ingest| ingest.answer_prepared_deploy(id, version, answer))
+    });
+    _ = call.await;
 }
 
 async fn serve_status(

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, Router, RowStore, prefetch_memory};
+use livejoin_writer::{Approval, LogWriter, Router, RowStore, prefetch_memory};
 use prometheus_client::metrics::counter::Counter;
 
 use crate::{ApiError, Outcome, Reply, Request, Response, Transaction};
@@ -57,8 +57,10 @@ struct HeldResponse<Caller> {
 
 pub(crate) struct RequestQueue<Caller> {
     pub requests: VecDeque<QueuedRequest<Caller>>,
-    /// A deploy that waits for the backfill of its routings, while later requests pass it.
+    /// A deploy that waits for the backfill of its routings or for its approval, while later requests pass it.
     pub postponed_deploy: Option<QueuedRequest<Caller>>,
+    /// That of `postponed_deploy`.
+    pub approval: Approval,
     held_responses: VecDeque<HeldResponse<Caller>>,
     /// Each with the id of the confirmation that it awaits.
     status_callers: VecDeque<(Caller, u64)>,
@@ -74,6 +76,7 @@ impl<Caller> RequestQueue<Caller> {
         Self {
             requests,
             postponed_deploy: None,
+            approval: Approval::NotRequested,
             held_responses,
             status_callers,
             responses,
@@ -167,6 +170,7 @@ impl<Caller> RequestQueue<Caller> {
     }
 
     pub fn refuse_postponed_deploy(&mut self, cause: &'static str) {
+        self.approval = Approval::NotRequested;
         if let Some(queued) = self.postponed_deploy.take() {
             self.refuse_request(queued.caller, cause);
         }

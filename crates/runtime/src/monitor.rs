@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use futures_util::future::join_all;
-use livejoin_monitor::{Answer, Collector, NodeState, Round, Snapshot};
+use livejoin_monitor::{Answer, Collector, NodeState, NodeSummary, Round, Snapshot};
+use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -26,6 +27,9 @@ const ROUND_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Bounds a collector to 200 reports per second.
 const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the time in which an engine sorts the last rows of a large input.
+const COLUMN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks the node's thread for the live members.
 #[derive(Clone)]
@@ -86,6 +90,44 @@ impl Monitor {
     pub async fn collect_snapshot(&self) -> Result<Arc<Snapshot>, NodeStoppedError> {
         self.wait_for_next_snapshot().await?;
         self.wait_for_next_snapshot().await
+    }
+
+    /// Waits for the engines to load the upcoming columns at `preloaded_version`. Returns whether `broken_queries` are unused then.
+    pub async fn approve_deploy(&self, preloaded_version: Option<Version>, broken_queries: &[String]) -> bool {
+        if let Some(version) = preloaded_version {
+            tracing::info!("the deploy waits until the engines have loaded its columns");
+            self.wait_for_loaded_columns(version).await;
+        }
+        broken_queries.is_empty() || self.are_queries_unused(broken_queries).await
+    }
+
+    /// Waits until the ready engines have reached `version` and loaded its columns, or until the others make no progress.
+    async fn wait_for_loaded_columns(&self, version: Version) {
+        let (mut progress, mut progress_at) = (Vec::new(), Instant::now());
+        while let Ok(snapshot) = self.wait_for_next_snapshot().await {
+            let engines = snapshot.nodes.iter().filter(|it| it.role == "engine" && it.state == NodeState::Ready);
+            let loading_engines = engines.filter(|it| it.version < Some(version) || it.stale_input_count > 0);
+            let counters = Vec::from_iter(loading_engines.map(|it| (it.stale_input_count, it.replacement_bytes)));
+            if counters.is_empty() {
+                return;
+            } else if counters != progress {
+                (progress, progress_at) = (counters, Instant::now());
+            } else if progress_at.elapsed() >= COLUMN_PROGRESS_TIMEOUT {
+                return tracing::warn!("the deploy continues, although an engine has not loaded its columns");
+            }
+        }
+    }
+
+    /// Waits until the ready gateways have reached `version`, for at most `GATEWAY_TIMEOUT`.
+    pub async fn wait_for_gateways(&self, version: Version) {
+        let poll_gateways = async {
+            let is_behind =
+                |it: &NodeSummary| it.role == "gateway" && it.state == NodeState::Ready && it.version < Some(version);
+            while self.wait_for_next_snapshot().await.is_ok_and(|snapshot| snapshot.nodes.iter().any(is_behind)) {}
+        };
+        if tokio::time::timeout(GATEWAY_TIMEOUT, poll_gateways).await.is_err() {
+            tracing::warn!(%version, "a gateway has not reached a deploy within {GATEWAY_TIMEOUT:?}");
+        }
     }
 
     /// Returns whether a writer reports that it could take over.

@@ -14,7 +14,7 @@ use livejoin_protocol::Address;
 use livejoin_protocol::record::LogTopology;
 use livejoin_store::{Store, StoreConfig};
 use livejoin_test_network::{Endpoint, Network, get_address};
-use livejoin_writer::FanOutLimits;
+use livejoin_writer::{ApprovalConfig, FanOutLimits};
 use prometheus_client::registry::Registry;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -26,6 +26,8 @@ use crate::work_meter::WorkMeter;
 use crate::{SimulationConfig, Upstream};
 
 const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
+/// A writer runs at least once in this time.
+const APPROVAL_WINDOW: Duration = Duration::from_millis(200);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Process {
@@ -155,6 +157,7 @@ impl Cluster {
         let (name, seed) = (host.name.clone(), self.network.random.random());
         let SimulationConfig { retention, flush_bytes, record_bytes_max, undo_bytes_max, .. } = *config;
         let SimulationConfig { history_bytes_max, pending_bytes_max, .. } = *config;
+        let approval_config = config.approval_interval.map(|_| ApprovalConfig { preloaded_row_count_min: 0 });
         Ok(match host.role {
             Role::Log => {
                 let default = LogConfig::new(self.get_topology(), node);
@@ -171,6 +174,7 @@ impl Cluster {
                     SimulatedSourceConfig { name, log_servers, seed, directory, transaction_bytes_max, disk };
                 let mut source = SimulatedSource::new(source_config);
                 source.set_fan_out_limits(config.fan_out_limits);
+                source.approval_config = approval_config;
                 Process::Source(SourceProcess::new(source, StdRng::seed_from_u64(seed)).into())
             }
             Role::Primary => {
@@ -179,6 +183,7 @@ impl Cluster {
                     PrimaryConfig { undo_bytes_max, ..PrimaryConfig::new(name, log_servers, source, seed) };
                 let mut primary = Primary::new(primary_config, PrimaryMetrics::default());
                 primary.set_fan_out_limits(config.fan_out_limits);
+                approval_config.into_iter().for_each(|config| primary.enable_approvals(config, |_| false));
                 Process::Primary(primary.into())
             }
             Role::Engine => {
@@ -300,6 +305,7 @@ impl Cluster {
 
     /// Applies the input of `node` and polls it.
     pub fn run_host(&mut self, node: usize) {
+        self.approve_deploy(node);
         let (host, now) = (&mut self.hosts[node], self.network.now);
         let _span = tracing::error_span!("host", name = %host.name, ?now).entered();
         if let Some(Process::Source(process)) = &mut host.process {
@@ -334,6 +340,23 @@ impl Cluster {
                 matches!(failure, LogError::Io { cause, .. } if cause.kind() == std::io::ErrorKind::StorageFull);
             assert!(is_disk_full, "{} failed: {failure}", host.name);
             self.crash_process(node, false);
+        }
+    }
+
+    /// Does the work of a writer's I/O shell, with a timer instead of the engines' reports.
+    fn approve_deploy(&mut self, node: usize) {
+        let Some(interval) = self.config.approval_interval else { return };
+        if self.network.now.as_millis() % interval.as_millis() >= APPROVAL_WINDOW.as_millis() {
+            return;
+        }
+        match &mut self.hosts[node].process {
+            Some(Process::Primary(primary)) => {
+                if let Some(deploy) = primary.take_prepared_deploy() {
+                    primary.answer_prepared_deploy(deploy.version, Ok(()));
+                }
+            }
+            Some(Process::Source(process)) => process.source.approve_deploy(&self.network.get_endpoint(node)),
+            _ => {}
         }
     }
 

@@ -33,6 +33,8 @@ pub struct SimulationConfig {
     /// Whether clients also choose the queries that read routings or the time.
     pub has_routed_views: bool,
     pub fan_out_limits: FanOutLimits,
+    /// If set, engines load the further columns of any table before a deploy, which is approved at the next multiple of this interval.
+    pub approval_interval: Option<Duration>,
     /// Transactions arrive in bursts, so that a record covers several commits.
     pub bursts_per_second: f64,
     /// How often each tab subscribes, unsubscribes, syncs, queries or reconnects.
@@ -83,6 +85,7 @@ impl Default for SimulationConfig {
             tab_count: 6,
             has_routed_views: false,
             fan_out_limits: FanOutLimits::default(),
+            approval_interval: None,
             bursts_per_second: 20.0,
             tab_actions_per_second: 0.0,
             conditions: Conditions::default(),
@@ -127,6 +130,7 @@ impl SimulationConfig {
             tab_count: random.random_range(2..=6),
             has_routed_views: true,
             fan_out_limits: generate_fan_out_limits(random),
+            approval_interval: [4, 64].contains(&shared_work_max).then_some(convert_ms(1500)),
             bursts_per_second: choose_value(random, &[1.0, 5.0, 15.0, 30.0]),
             tab_actions_per_second: choose_value(random, &[0.1, 0.5, 3.0]),
             conditions: Conditions {

@@ -32,6 +32,7 @@ fn start_simulation(upstream: Upstream, seed: u64) -> Simulation {
         team_count: TEAM_COUNT,
         in_memory_probability: 0.3,
         slice_rows_max: Some(256),
+        approval_interval: (seed % 4 >= 2).then_some(3 * SECOND),
         ..Default::default()
     };
     let mut simulation = Simulation::new(config, seed);
@@ -160,6 +161,30 @@ fn end_no_view_of_an_unchanged_query() {
         }
         assert_eq!(metrics.invalidated_views.get(), ended_count, "{upstream:?}, seed {seed}");
         subscribe_to_further_column(simulation);
+        simulation.verify_convergence();
+    });
+}
+
+fn count_stale_inputs(Simulation { cluster, .. }: &mut Simulation) -> u64 {
+    cluster.list_nodes(Role::Engine).map(|it| cluster.get_status(it)["stale_input_count"].as_u64().unwrap()).sum()
+}
+
+#[test]
+fn load_the_columns_of_a_changed_query_before_its_deploy() {
+    [Upstream::Primary, Upstream::Postgres].into_par_iter().for_each(|upstream| {
+        let simulation = &mut start_simulation(upstream, 2);
+        subscribe_to_further_column(simulation);
+        simulation.cluster.config.approval_interval = Some(1000 * SECOND);
+        deploy_variant(simulation, Variant::ALL_CHANGES);
+        simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
+        simulation.run_for(20 * SECOND);
+        assert_eq!(simulation.history.get_head().deployment.variant, Variant::default(), "{upstream:?}");
+        simulation.cluster.config.approval_interval = Some(SECOND);
+        for _ in 0..400 {
+            assert_eq!(count_stale_inputs(simulation), 0, "{upstream:?}");
+            simulation.run_for(SECOND / 100);
+        }
+        assert_eq!(simulation.history.get_head().deployment.variant, Variant::ALL_CHANGES, "{upstream:?}");
         simulation.verify_convergence();
     });
 }

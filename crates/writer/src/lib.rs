@@ -2,6 +2,7 @@
 //!
 //! Positions may be sparse: the owner of a [`LogWriter`] assigns them.
 
+mod approval;
 mod clock;
 mod key_buckets;
 mod key_queue;
@@ -18,6 +19,7 @@ mod store;
 mod undo;
 mod workers;
 
+pub use approval::{Approval, ApprovalConfig, PreparedDeploy};
 pub use clock::{ClockUpdate, TICK_INTERVAL, has_clock_moved, read_clock, update_clock};
 pub use key_buckets::{KeyBuckets, OpenCommit};
 pub use livejoin_sql::withdraw_routings;

@@ -23,13 +23,17 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn add_scan(&mut self, columns: impl Iterator<Item = usize>, index: &Arc<IndexDefinition>) {
-        columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
-        index.key.list_columns().into_iter().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
-        self.column_mask = self.iter_used_columns().collect();
-        self.read_columns = self.read_columns.unite_with(self.column_mask).unite_with(index.get_column_mask());
+        self.add_columns(columns.chain(index.key.list_columns().into_iter().map(|column| column as usize)));
+        self.read_columns = self.read_columns.unite_with(index.get_column_mask());
         if !self.indexes.contains(index) {
             self.indexes.push(index.clone());
         }
+    }
+
+    pub fn add_columns(&mut self, columns: impl Iterator<Item = usize>) {
+        columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
+        self.column_mask = self.iter_used_columns().collect();
+        self.read_columns = self.read_columns.unite_with(self.column_mask);
     }
 
     /// An update that keeps these columns concerns no scan or lookup.

@@ -157,7 +157,7 @@ impl Dataflow {
             self.programs[&query.fingerprint].is_guard.set(application.is_guard(query));
         }
         self.queries = application.iter_served_queries().map(|it| (it.fingerprint, it.clone())).collect();
-        self.inputs.set_programs(self.programs.values().map(Rc::as_ref), &mut self.resources);
+        self.inputs.set_programs(self.programs.values().map(Rc::as_ref), schema, &mut self.resources);
         let removed = self.instances.iter().filter(|(_, it)| !kept_programs.contains_key(&it.plan.fingerprint));
         self.remove_instances(removed.map(|(instance, _)| instance).collect())
     }

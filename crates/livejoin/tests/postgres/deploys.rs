@@ -6,7 +6,8 @@ use livejoin_runtime::ReservedPort;
 use serde_json::{Value, json};
 
 use crate::cluster::{
-    Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, create_token, write_query,
+    ADMIN_TOKEN, Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client,
+    create_token, write_query,
 };
 use crate::database::{Database, query_rows};
 use crate::recorder::{Recorder, create_subscribe_message, exchange_messages, wait_for_result_position};
@@ -86,6 +87,30 @@ fn report_no_deploy_as_served_before_the_gateway_has_it() {
         assert!(output.status.success(), "{output:?}");
         let response = block_on(async { request.timeout(std::time::Duration::from_secs(90)).send().await }).unwrap();
         assert_ne!(response.status(), 404, "{output:?}");
+    }
+}
+
+#[test]
+fn answer_an_added_query_at_the_reply_to_its_deploy() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    let deploy_url = format!("{}/v1/admin/deploy", cluster.wait_for_source("streaming")["http_url"].as_str().unwrap());
+    for index in 0..5 {
+        // Many queries make the gateway take longer than the next request.
+        let queries =
+            (0..300).map(|id| format!("-- name: query_{index}_{id}\nSELECT id FROM items WHERE id > {id};\n"));
+        let configuration = cluster.read_file("livejoin.toml");
+        let body =
+            json!({"queries": String::from_iter(queries), "configuration": configuration, "allow_breaking": true});
+        let (client, timeout) = (create_http_client(), std::time::Duration::from_secs(90));
+        let deploy = client.post(&deploy_url).bearer_auth(ADMIN_TOKEN).json(&body).timeout(timeout);
+        let query = client.post(format!("{}/v1/query", cluster.get_gateway_url())).bearer_auth(create_token());
+        let query = query.json(&json!({"query": format!("query_{index}_0")})).timeout(timeout);
+        block_on(async {
+            assert_eq!(deploy.send().await.unwrap().status(), 200);
+            let status = query.send().await.unwrap().status();
+            assert_ne!(status, 404, "T1501: an added query is unknown after the reply to its deploy");
+        });
     }
 }
 

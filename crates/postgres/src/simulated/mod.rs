@@ -15,7 +15,7 @@ use livejoin_disk::Disk;
 use livejoin_progress::Version;
 use livejoin_protocol::{Address, Message};
 use livejoin_sql::ApplicationSource;
-use livejoin_writer::{FanOutLimits, RowFile, RowFileConfig};
+use livejoin_writer::{ApprovalConfig, FanOutLimits, RowFile, RowFileConfig};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -105,6 +105,8 @@ pub struct SimulatedSource {
     session: Option<(u64, Session)>,
     next_step_at: Option<Instant>,
     random: StdRng,
+    /// If set, the caller of `request_deploy` must call `approve_deploy`.
+    pub approval_config: Option<ApprovalConfig>,
 }
 
 impl SimulatedSource {
@@ -127,7 +129,7 @@ impl SimulatedSource {
         };
         let mut source = Source::new(config, SourceMetrics::default());
         source.set_standby_check(Ok(()));
-        Self { source, session: None, next_step_at: None, random: StdRng::seed_from_u64(seed) }
+        Self { source, session: None, next_step_at: None, random: StdRng::seed_from_u64(seed), approval_config: None }
     }
 
     pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {
@@ -162,6 +164,17 @@ impl SimulatedSource {
         let generation = self.source.get_generation();
         if let Some(mut ingest) = generation.and_then(|generation| self.source.get_ingest(environment, generation)) {
             ingest.request_deploy(files, true);
+            self.approval_config.into_iter().for_each(|config| ingest.require_approval(config, false));
+        }
+    }
+
+    /// Grants the approval for which the pending deploy waits, if any.
+    pub fn approve_deploy(&mut self, environment: &dyn Environment) {
+        if let Some(mut ingest) = self.source.get_generation().and_then(|it| self.source.get_ingest(environment, it))
+            && let Some(id) = ingest.get_pending_deploy_id()
+            && let Some(deploy) = ingest.take_prepared_deploy(id)
+        {
+            ingest.answer_prepared_deploy(id, deploy.version, Ok(()));
         }
     }
 }

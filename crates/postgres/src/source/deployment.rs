@@ -9,7 +9,9 @@ use std::sync::Arc;
 use livejoin_data::TableId;
 use livejoin_progress::{ProtocolVersion, Version};
 use livejoin_sql::{Application, ApplicationSource, BreakingChanges, WriterState};
+use livejoin_writer::Approval;
 
+use super::approval::DeployApproval;
 use crate::generated::KnownExpressions;
 use crate::revision::TableRevision;
 
@@ -41,6 +43,7 @@ struct PendingDeploy {
     id: DeployId,
     files: ApplicationSource,
     allow_breaking: bool,
+    approval: Option<DeployApproval>,
 }
 
 pub(super) struct Deployment {
@@ -99,9 +102,23 @@ impl Deployment {
     pub fn request_deploy(&mut self, files: ApplicationSource, allow_breaking: bool) -> DeployId {
         tracing::info!("a deploy is pending");
         self.last_id.0 += 1;
-        self.pending.push(PendingDeploy { id: self.last_id, files, allow_breaking });
+        self.get_approval_mut().into_iter().for_each(|approval| approval.state = Approval::NotRequested);
+        self.pending.push(PendingDeploy { id: self.last_id, files, allow_breaking, approval: None });
         self.has_new_sources = true;
         self.last_id
+    }
+
+    pub fn set_approval(&mut self, approval: DeployApproval) {
+        self.pending.last_mut().expect("a deploy is pending").approval = Some(approval);
+    }
+
+    /// Returns that of the pending deploy.
+    pub fn get_approval(&self) -> Option<&DeployApproval> {
+        self.pending.last()?.approval.as_ref()
+    }
+
+    pub fn get_approval_mut(&mut self) -> Option<&mut DeployApproval> {
+        self.pending.last_mut()?.approval.as_mut()
     }
 
     pub fn get_requested_cluster_version(&self) -> ProtocolVersion {
@@ -117,7 +134,11 @@ impl Deployment {
     pub fn admit_target(&mut self, target: &Application, current: Option<&Arc<Application>>) -> bool {
         let is_checked = self.pending.last().is_some_and(|deploy| !deploy.allow_breaking);
         let result = current.filter(|_| is_checked).map_or(Ok(()), |current| target.check_compatibility(current));
-        result.map_err(|changes| self.end_pending_deploy(DeployError::BreakingChanges(changes))).is_ok()
+        result.map_err(|changes| self.refuse_breaking_deploy(changes)).is_ok()
+    }
+
+    pub fn refuse_breaking_deploy(&mut self, changes: BreakingChanges) {
+        self.end_pending_deploy(DeployError::BreakingChanges(changes));
     }
 
     pub fn fail_deploy(&mut self, message: String) {

@@ -232,7 +232,7 @@ impl Active {
         let waits = tables.list_deploy_waits().into_iter().map(|(name, reason)| format!("{name} ({reason})"));
         Some(match Vec::from_iter(waits).join(", ") {
             _ if !tables.has_target() => "the catalog, or a lock on a table that it reads".to_owned(),
-            waits if waits.is_empty() => "its routings, or the replication stream".to_owned(),
+            waits if waits.is_empty() => "its routings, the engines, or the replication stream".to_owned(),
             waits => format!("tables: {waits}"),
         })
     }
@@ -759,18 +759,21 @@ impl Ingest<'_> {
             self.clear_target();
         }
         self.active.get_stream_mut().tables.switch_awaited_copies(self.replica);
+        self.preload_copies();
         let is_postponed = self.is_target_awaiting_routings();
+        let deployed = self.replica.get_application().expect("a stream follows a snapshot").clone();
+        let is_held = !is_postponed && self.is_approval_missing(&deployed);
         let Active { stream, origin, deployment, .. } = &mut *self.active;
         let tables = &mut stream.as_mut().expect("the session has started its stream").tables;
-        if !is_postponed && tables.switch_copies(self.replica) {
+        if !is_postponed && !is_held && tables.switch_copies(self.replica) {
             deployment.promote_pending();
         }
-        let deployed = self.replica.get_application().expect("a stream follows a snapshot").clone();
         let deploy_position = self.writer.get_version().position + DEPLOY_POSITION_COUNT;
         let changed = tables.take_application(&deployed, origin, deploy_position);
         let application = changed.as_ref().unwrap_or(&deployed);
         let mut schema = self.plan_routings(application, deploy_position);
         schema.waiting_streams = self.active.get_stream_mut().tables.list_waiting_streams(&schema);
+        self.set_upcoming_columns(application, &mut schema);
         let has_new_files = deployed.writer_state != self.active.deployment.build_writer_state();
         if changed.is_some() || has_new_files || schema != **deployed.get_schema() {
             let application = application.replace_schema(schema);
@@ -790,6 +793,9 @@ impl Ingest<'_> {
         let tables = &stream.as_ref().expect("the session has started its stream").tables;
         *is_origin_changed |= origin.retire_tables(|id| !tables.has_copy(id) && schema.get_routing(id).is_none());
         self.replica.retain_tables(|id| tables.has_copy(id) || schema.get_table(id).is_some());
+        if is_held {
+            self.request_approval();
+        }
         if is_postponed && !self.is_target_awaiting_routings() {
             self.active.get_stream_mut().tables.request_deploy();
         }

@@ -3,6 +3,7 @@
 //! [`WriterNode`] decides when the source is active. The session with PostgreSQL drives an active source through
 //! [`Ingest`].
 
+mod approval;
 mod check_gaps;
 mod checkpoint;
 mod cleanup;
@@ -38,7 +39,7 @@ pub(crate) use self::check_gaps::CHECK_INTERVAL_MAX;
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot, WalPosition};
 use self::cleanup::Cleanup;
 use self::deployment::Deployment;
-pub(crate) use self::deployment::{DeployError, Sources};
+pub(crate) use self::deployment::{DeployError, DeployId, Sources};
 use self::handover::Handover;
 pub(crate) use self::history::{PastAnchor, WalProof};
 use self::ingest::Active;

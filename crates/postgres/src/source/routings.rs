@@ -22,7 +22,7 @@ impl Source {
 }
 
 impl Ingest<'_> {
-    fn get_tables(&self) -> &Tables {
+    pub(super) fn get_tables(&self) -> &Tables {
         &self.active.stream.as_ref().expect("the session has started its stream").tables
     }
 

@@ -28,7 +28,8 @@ pub(super) fn list_equal_copies(
             && !old.may_be_unreadable(index)
             && !table.may_be_unreadable(index)
     };
-    let mut used_columns = deployed.list_queries().iter().filter_map(|query| query.list_used_columns().remove(&old.id));
+    let used_columns = deployed.list_queries().iter().filter_map(|query| query.list_used_columns().remove(&old.id));
+    let mut used_columns = used_columns.chain(deployed_schema.upcoming_columns.get(&old.id).cloned());
     let is_equal = deployed_schema.cluster_version >= EQUAL_COPIES_VERSION
         && predecessor_id == Some(old.id)
         && deployed_schema.list_waiting_tables().all(|(waiting_table, _)| waiting_table.id != old.id)

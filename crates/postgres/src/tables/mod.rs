@@ -15,6 +15,7 @@ mod equal_copies;
 mod large_writes;
 mod layout;
 mod membership;
+mod preloading;
 mod query_waits;
 mod switch;
 mod unreadable_lookups;
@@ -89,6 +90,8 @@ pub(crate) struct Tables {
     uncopyable_names: BTreeSet<String>,
     /// The tables whose copies wait for an open transaction.
     pub blocked_copy_names: BTreeSet<String>,
+    /// The live copies that keep the columns of the pending deploy.
+    preloaded_ids: BTreeSet<TableId>,
     is_deploy_due: bool,
     /// Whether a deployed query that the current mapping refuses waits instead of failing. One with a locked definition always does.
     pub is_refusal_delayed: bool,
@@ -138,6 +141,7 @@ impl Tables {
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
             blocked_copy_names: BTreeSet::new(),
+            preloaded_ids: BTreeSet::new(),
             is_deploy_due: true,
             is_refusal_delayed: !mappings.current.list_refused_names().is_empty(),
             transaction_bytes_max,
@@ -271,13 +275,17 @@ impl Tables {
     /// Keeps the copies that are exact under `mappings`.
     fn set_mappings(&mut self, replica: &mut WriterReplica, mappings: Mappings) {
         self.mappings = mappings;
+        if !self.has_target() {
+            self.preloaded_ids.clear();
+        }
         // The mapping of a staged copy depends on whether the live one is kept.
         for is_live in [true, false] {
-            let find_mapping = |name: &str| {
-                if is_live { self.mappings.current.find_table(name) } else { self.find_staging_mapping(name) }.cloned()
+            let find_mapping = |copy: &TableCopy| match is_live {
+                true => self.find_live_mapping(copy),
+                false => self.find_staging_mapping(copy.get_name()).cloned(),
             };
             let copies = self.copies.iter().filter(|copy| copy.is_live == is_live);
-            let by_id = BTreeMap::from_iter(copies.filter_map(|copy| Some((copy.id, find_mapping(copy.get_name())?))));
+            let by_id = BTreeMap::from_iter(copies.filter_map(|copy| Some((copy.id, find_mapping(copy)?))));
             self.remove_copies(replica, |_, copy| copy.is_live == is_live && !by_id.contains_key(&copy.id));
             self.update_copies(replica, |copy, _| by_id.get(&copy.id).map_or(Ok(()), |it| copy.set_mapping(it)));
         }

@@ -44,7 +44,7 @@ impl Tables {
     }
 
     /// Returns the live copy with the name of `mapping`, unless a deploy binds that name to another relation.
-    fn find_live_copy_of_relation(&self, mapping: &TableMapping) -> Option<&TableCopy> {
+    pub(super) fn find_live_copy_of_relation(&self, mapping: &TableMapping) -> Option<&TableCopy> {
         self.find_copy(&mapping.table.name, true).filter(|live| live.mapping.upstream.id == mapping.upstream.id)
     }
 
@@ -210,10 +210,15 @@ impl Tables {
         self.list_unready_tables().map(|mapping| (mapping.table.name.clone(), find_reason(mapping))).collect()
     }
 
+    /// Returns whether there is a pending deploy, and it waits for no table or definition.
+    pub fn is_target_ready(&self) -> bool {
+        self.has_target() && !self.query_waits.is_target_unproven() && self.list_unready_tables().next().is_none()
+    }
+
     /// Makes the complete staged copies live. While a deploy is pending, that happens for all its tables at once.
     /// Returns whether the target has become the current mapping.
     pub fn switch_copies(&mut self, replica: &mut WriterReplica) -> bool {
-        if self.has_target() && self.query_waits.is_target_unproven() || self.list_unready_tables().next().is_some() {
+        if self.has_target() && !self.is_target_ready() {
             return false;
         }
         self.make_copies_live(replica, |_| true);
@@ -246,7 +251,7 @@ impl Tables {
         staged.find_wait_reason().is_none() && live.is_none_or(|live| live.list_unapplied_footprints().next().is_none())
     }
 
-    fn make_copies_live(&mut self, replica: &mut WriterReplica, is_selected: impl Fn(&TableCopy) -> bool) {
+    pub(super) fn make_copies_live(&mut self, replica: &mut WriterReplica, is_selected: impl Fn(&TableCopy) -> bool) {
         while let Some(copy) =
             self.copies.iter().find(|copy| !copy.is_live && self.can_switch_to(copy) && is_selected(copy))
         {
@@ -279,7 +284,7 @@ impl Tables {
         }
     }
 
-    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings and waiting streams, and clears
+    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, waiting streams and upcoming columns, and clears
     /// `is_deploy_due`.
     pub fn take_application(
         &mut self,
@@ -319,6 +324,7 @@ impl Tables {
             routings: Vec::new(),
             replicated_routes: Vec::new(),
             waiting_streams: Vec::new(),
+            upcoming_columns: BTreeMap::new(),
             ..Schema::clone(deployed_schema)
         };
         let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();

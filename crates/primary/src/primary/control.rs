@@ -11,6 +11,7 @@ use livejoin_data::TableId;
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogState;
 use livejoin_sql::Application;
+use livejoin_writer::Approval;
 
 use super::Primary;
 use crate::directory::compile_source;
@@ -62,7 +63,7 @@ impl<Caller> Primary<Caller> {
         if self.node.writer.get_version().position > 0 {
             self.directory.refuse_incomplete_restore();
         } else if let Some(target) = self.directory.compile_application() {
-            let application = self.prepare_deploy(environment, &target).expect("an empty log needs no backfill");
+            let application = self.prepare_deploy(environment, &target, false).expect("an empty log needs no backfill");
             self.start_deploy(environment, application);
         }
     }
@@ -74,7 +75,7 @@ impl<Caller> Primary<Caller> {
         let lag_origin = version.position - queued.skipped_position_count;
         let outcome = match &mut queued.request {
             Request::Deploy { .. } if self.queue.postponed_deploy.is_some() => {
-                Err(ApiError::Unavailable("an earlier deploy is building its routings"))
+                Err(ApiError::Unavailable("an earlier deploy is still being prepared"))
             }
             Request::Deploy { source, allowed_drops, allow_breaking } => {
                 let target = compile_source(
@@ -83,11 +84,16 @@ impl<Caller> Primary<Caller> {
                     *allow_breaking,
                     self.node.replica.get_application().map(Arc::as_ref),
                 );
-                let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
+                let needs_unused_queries = (self.needs_unused_queries)(&queued.caller);
+                let Some(application) =
+                    target.map(|target| self.prepare_deploy(environment, &target, needs_unused_queries)).transpose()
                 else {
                     self.queue.postponed_deploy = Some(queued);
                     return;
                 };
+                self.queue.approval = Approval::NotRequested;
+                // A deploy that fails after a wait leaves what it has prepared.
+                self.get_active_mut().are_routings_checked &= application.is_ok();
                 application.map(|application| self.start_deploy(environment, application))
             }
             Request::Rewind { .. } | Request::Failover { .. } if version.timeline == u32::MAX => {

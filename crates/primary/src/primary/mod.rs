@@ -2,6 +2,7 @@
 //!
 //! [`WriterNode`] decides when the primary is active. An active primary executes its queued requests in order.
 
+mod approval;
 mod control;
 mod failover;
 mod mutation_rows;
@@ -20,7 +21,8 @@ use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
 use livejoin_writer::{
-    KeyBuckets, LogWriter, NodeEvent, ReplicaWorkers, UpstreamProgress, WriterConfig, WriterNode, WriterReplica,
+    ApprovalConfig, KeyBuckets, LogWriter, NodeEvent, ReplicaWorkers, UpstreamProgress, WriterConfig, WriterNode,
+    WriterReplica,
 };
 use serde_json::json;
 
@@ -103,6 +105,9 @@ pub struct Primary<Caller = u64> {
     directory: Directory,
     queue: RequestQueue<Caller>,
     active: Option<Active>,
+    /// Without it, no deploy waits for an approval.
+    approval_config: Option<ApprovalConfig>,
+    needs_unused_queries: fn(&Caller) -> bool,
     is_ready: bool,
     metrics: PrimaryMetrics,
 }
@@ -125,6 +130,8 @@ impl<Caller> Primary<Caller> {
             config,
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
             active: None,
+            approval_config: None,
+            needs_unused_queries: |_| false,
             is_ready: false,
             metrics,
         }

@@ -37,7 +37,7 @@ impl<Caller> Primary<Caller> {
             store: self.node.replica.get_store(),
             position: self.get_deploy_position(),
         };
-        let mut schema = Schema::clone(application.get_schema());
+        let mut schema = Schema { upcoming_columns: Default::default(), ..Schema::clone(application.get_schema()) };
         // `application` may belong to a deploy that is concurrent with the request.
         let requested_version = self.get_active().requested_cluster_version;
         if application.check_cluster_version(requested_version).is_ok() {
@@ -47,11 +47,12 @@ impl<Caller> Primary<Caller> {
         schema
     }
 
-    /// Returns `target` with its routings. If some of them must be built first, starts that and returns `None`.
+    /// Returns `target` with its routings. If some of them must be built first, or it needs an approval, starts that and returns `None`.
     pub(super) fn prepare_deploy(
         &mut self,
         environment: &dyn Environment,
         target: &Application,
+        needs_unused_queries: bool,
     ) -> Option<Application> {
         let required = target.list_routings_after(self.get_schema().unwrap_or(target.get_schema()));
         let schema = self.plan_schema(target, &required);
@@ -77,16 +78,17 @@ impl<Caller> Primary<Caller> {
                 && can_build(&routing.route)
                 && interim_schema.find_routing(&routing.route).is_some_and(is_unbuilt)
         };
-        if !schema.routings.iter().any(is_awaited) {
-            return Some(add_routings(target, schema));
+        if schema.routings.iter().any(is_awaited) {
+            tracing::info!("the deploy waits for its routings");
+            self.deploy_schema(environment, &current, interim_schema);
+            return None;
         }
-        tracing::info!("the deploy waits for its routings");
-        self.deploy_routings(environment, &current, &combined);
-        None
+        (!self.await_approval(environment, &current, interim_schema, target, needs_unused_queries))
+            .then(|| add_routings(target, schema))
     }
 
-    fn deploy_routings(&mut self, environment: &dyn Environment, current: &Application, required: &RequiredRoutings) {
-        let schema = self.plan_schema(current, required);
+    /// Deploys the queries of `current` with `schema`, if that differs from theirs.
+    pub(super) fn deploy_schema(&mut self, environment: &dyn Environment, current: &Application, schema: Schema) {
         if schema == **current.get_schema() {
             return;
         }
@@ -101,7 +103,7 @@ impl<Caller> Primary<Caller> {
     /// Returns whether `update_routings` is due.
     pub(super) fn needs_routing_update(&self) -> bool {
         let (active, router) = (self.get_active(), self.node.replica.get_router());
-        let has_postponed_deploy = self.queue.postponed_deploy.is_some();
+        let has_postponed_deploy = self.queue.postponed_deploy.is_some() && !self.queue.approval.is_pending();
         let is_backfill_over = !router.has_unfinished_backfill() && active.awaited_partition_count.is_none();
         !active.are_routings_checked
             || router.is_fan_out_change_due(self.node.replica.get_store())
@@ -115,7 +117,8 @@ impl<Caller> Primary<Caller> {
             self.queue.requests.push_front(request);
             self.start_control_request(environment);
         } else if let Some(current) = self.node.replica.get_application().cloned() {
-            self.deploy_routings(environment, &current, &current.list_routings_after(current.get_schema()));
+            let schema = self.plan_schema(&current, &current.list_routings_after(current.get_schema()));
+            self.deploy_schema(environment, &current, schema);
         }
     }
 

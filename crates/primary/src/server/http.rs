@@ -85,13 +85,18 @@ async fn serve_deploy(State(service): State<Arc<Service>>, body: Body) -> HttpRe
     let source = ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration };
     let create_request =
         |allow_breaking| Request::Deploy { source: source.clone(), allowed_drops: drop.clone(), allow_breaking };
-    let result = execute_request(&service, create_request(allow_breaking == Some(true)), capacity).await;
-    if let (Err(ApiError::BreakingChanges(changes)), None) = (&result, allow_breaking)
+    let mut response = service.submit_request(create_request(allow_breaking == Some(true)), capacity).await.await;
+    if let (Err(ApiError::BreakingChanges(changes)), None) = (&response, allow_breaking)
         && service.monitor.are_queries_unused(&changes.list_query_names()).await
     {
-        return execute_request(&service, create_request(true), service.capacity.reserve_bytes(0).await).await;
+        let capacity = service.capacity.reserve_bytes(0).await;
+        response = service.submit_checked_request(create_request(true), capacity, true).await.await;
     }
-    result
+    let reply = response?;
+    if let Reply::Version(version) = reply {
+        service.monitor.wait_for_gateways(version).await;
+    }
+    encode_reply(reply)
 }
 
 async fn serve_rewind(State(service): State<Arc<Service>>, body: Body) -> HttpResult {

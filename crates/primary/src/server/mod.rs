@@ -16,7 +16,7 @@ use livejoin_data::Schema;
 use livejoin_protocol::record::REPLICA_COUNT;
 use livejoin_runtime::{Monitor, NodeOptions, NodeRuntime, RemoteHandle, Secret};
 use livejoin_sql::ApplicationSource;
-use livejoin_writer::{ReplicaWorkers, RowCodec};
+use livejoin_writer::{ApprovalConfig, PreparedDeploy, ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
@@ -86,6 +86,7 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let mut primary = Primary::<Caller>::new(create_config(&options), metrics);
     let bulk_thread_count = ReplicaWorkers::choose_thread_count()?;
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
+    primary.enable_approvals(ApprovalConfig::default(), |caller| caller.needs_unused_queries);
     if options.compress_parts {
         primary.enable_compression();
     }
@@ -95,13 +96,14 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
         runtime.start_link_threads(LINK_THREAD_COUNT)?;
     }
     let (encoding_sender, encoding) = watch::channel(None);
-    runtime.add_routes(http::build_router(Arc::new(Service {
+    let service = Arc::new(Service {
         primary: runtime.get_remote_handle(),
         monitor: runtime.get_monitor(),
         encoding,
         capacity: Capacity::new(),
         admin_token: options.node.admin_token.clone(),
-    })));
+    });
+    runtime.add_routes(http::build_router(service.clone()));
 
     let http_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.http_threads.get())
@@ -117,6 +119,9 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
             notifier.notify_one();
         }
         publish_encoding(primary, &encoding_sender);
+        if let Some(deploy) = primary.take_prepared_deploy() {
+            http_handle.spawn(service.clone().approve_deploy(deploy));
+        }
         deliver_completions(primary, &http_handle, &commit_latency);
     });
     let server = http_runtime.spawn(runtime.take_http_server().serve_requests());
@@ -178,7 +183,7 @@ fn deliver_completions(
     let commit_latency = commit_latency.clone();
     http_handle.spawn(async move {
         let send_response =
-            |Completion { caller: Caller { sender, submitted_at, capacity }, response, transactions }| {
+            |Completion { caller: Caller { sender, submitted_at, capacity, .. }, response, transactions }| {
                 if let Ok(Reply::Transactions(_)) = response {
                     commit_latency.observe(submitted_at.elapsed().as_secs_f64());
                 }
@@ -198,6 +203,8 @@ struct Caller {
     sender: oneshot::Sender<Response>,
     submitted_at: Instant,
     capacity: OwnedSemaphorePermit,
+    /// Whether the request is a deploy that may break only queries without views.
+    needs_unused_queries: bool,
 }
 
 /// The access of HTTP handlers to the state machine.
@@ -234,14 +241,31 @@ impl Service {
         tokio::task::spawn_blocking(prepare_all).await.expect("preparing a transaction does not panic")
     }
 
+    async fn approve_deploy(self: Arc<Self>, deploy: PreparedDeploy) {
+        let is_approved =
+            self.monitor.approve_deploy(deploy.find_preloaded_version(), &deploy.list_broken_queries()).await;
+        let (version, answer) = (deploy.version, deploy.into_answer(is_approved));
+        _ = self.primary.send(move |primary, _| primary.answer_prepared_deploy(version, answer)).await;
+    }
+
     /// Queues `request` behind this task's earlier ones, and returns the future of its response.
     async fn submit_request(
         &self,
         request: Request,
         capacity: OwnedSemaphorePermit,
     ) -> impl Future<Output = Response> + use<> {
+        self.submit_checked_request(request, capacity, false).await
+    }
+
+    /// As `submit_request`, with `Caller::needs_unused_queries`.
+    async fn submit_checked_request(
+        &self,
+        request: Request,
+        capacity: OwnedSemaphorePermit,
+        needs_unused_queries: bool,
+    ) -> impl Future<Output = Response> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let caller = Caller { sender, submitted_at: Instant::now(), capacity };
+        let caller = Caller { sender, submitted_at: Instant::now(), capacity, needs_unused_queries };
         // If the node has stopped, dropping the closure drops `sender`, which `receiver` reports.
         _ = self.primary.send(move |primary, _| primary.submit_request(caller, request)).await;
         async { receiver.await.unwrap_or(Err(STOPPED)) }

@@ -3,11 +3,11 @@ use std::time::Duration;
 use livejoin_primary::{Format, Precondition, Request, Transaction};
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
-use livejoin_writer::FanOutLimits;
+use livejoin_writer::{ApprovalConfig, FanOutLimits};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
-use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
+use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update, get_error_code};
 
 fn create_deploy(schema_sql: &str, allowed_drops: &[&str]) -> Request {
     let allowed_drops = allowed_drops.iter().map(|name| name.to_string()).collect();
@@ -162,4 +162,23 @@ fn free_the_rows_of_a_dropped_table_after_the_retention() {
     assert_eq!(cluster.count_disks_with_large_data_file(), 0);
     cluster.restart_primaries();
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2]]));
+}
+
+#[test]
+fn hold_a_deploy_that_removes_a_query_until_its_approval() {
+    let mut cluster = Cluster::start(1);
+    let index = cluster.wait_for_active();
+    cluster.primaries[index].enable_approvals(ApprovalConfig::default(), |_| true);
+    for (is_query_unused, expected_code, expected_name) in
+        [(false, Some("breaking_change"), "original"), (true, None, "deployed")]
+    {
+        let request_id = cluster.submit_request(index, create_deploy(SCHEMA_SQL, &[]));
+        cluster.commit_operations(&[create_insert(request_id, 1)]).unwrap();
+        assert_eq!(get_query_name(&mut cluster), "original");
+        let deploy = cluster.primaries[index].take_prepared_deploy().unwrap();
+        assert_eq!(deploy.list_broken_queries(), ["original"]);
+        cluster.primaries[index].answer_prepared_deploy(deploy.version, deploy.into_answer(is_query_unused));
+        assert_eq!(cluster.wait_for_response(request_id).err().map(get_error_code), expected_code);
+        assert_eq!(get_query_name(&mut cluster), expected_name);
+    }
 }

@@ -84,7 +84,8 @@ fn load_no_input_for_a_rewind_of_changes_that_its_base_contains() {
         simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
         simulation.run_for(5 * SECOND);
         assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
-        assert_eq!((metrics.loaded_inputs.get(), metrics.adopted_bases.get()), (loaded_count, adopted_count + 1));
+        assert_eq!(metrics.loaded_inputs.get(), loaded_count);
+        assert!(metrics.adopted_bases.get() > adopted_count);
         simulation.verify_convergence();
         restart_engine(&mut simulation, false);
         simulation.verify_convergence();

@@ -2,7 +2,6 @@
 //! A test with `should_panic` is the expected failure of an open bug.
 
 mod client;
-mod deploy_replies;
 mod engine_faults;
 mod filter_shapes;
 mod heap;

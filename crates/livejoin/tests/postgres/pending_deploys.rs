@@ -1,4 +1,4 @@
-//! Open bugs of deploys. Each test asserts the correct behavior, and is expected to fail.
+//! Deploys that wait for an open transaction.
 
 use std::time::{Duration, Instant};
 
@@ -56,7 +56,6 @@ fn report_a_deploy_that_waits_for_an_open_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "T203: a deploy without allow_breaking removes a query that was subscribed during its copy")]
 fn keep_a_query_that_gets_a_subscription_while_its_removal_is_pending() {
     let script = Script::start(SCHEMA, QUERY, &[]);
     let directory = script.cluster.get_path("");
