@@ -10,10 +10,10 @@
 a copy until then, so the query need not wait, and a cluster of mixed versions stays exact. The system row lists all partitions, and expiry deletes each. Backups include the streams.
 A fork keeps the application but discards the copies, so the simulated primary lets the query wait across such a fork, and copies them again. That needs cluster version 13.
 
-**What remains.** With PostgreSQL, a failover that loses commits back to before such a deploy discards the copies too, and nothing writes them again.
-Surviving mutations from the 5 minutes before that deploy then lack their rows, and a client that still waits for one gets `outcome_unknown`.
-The expected failure is `list_the_surviving_mutations_after_a_failover_to_before_a_change_of_the_partition_count`.
+A PostgreSQL source does the same at any fork to before its newest deploy, when all tables wait too, and copies the rows at the end of that reload. That costs one commit with the
+mutations of 5 minutes.
 
 **Rejected.** A fixed count for that table: a log that starts with one partition would keep all clients on one pair of engines.
 
-**Tests.** `keep_the_rows_of_mutations_when_the_partition_count_changes`, `list_the_mutations_from_before_a_change_of_the_partition_count` and `restore_the_rows_of_mutations`.
+**Tests.** `keep_the_rows_of_mutations_when_the_partition_count_changes`, `list_the_mutations_from_before_a_change_of_the_partition_count`,
+`list_the_surviving_mutations_after_a_failover_to_before_a_change_of_the_partition_count` and `restore_the_rows_of_mutations`.

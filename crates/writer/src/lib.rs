@@ -25,7 +25,7 @@ pub use key_buckets::{KeyBuckets, OpenCommit};
 pub use livejoin_sql::withdraw_routings;
 pub use load_batch::{LoadBatch, LoadedTable};
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
-pub use mutation_ids::{MutationId, MutationIds, delete_expired_keys};
+pub use mutation_ids::{MutationId, MutationIds, delete_expired_keys, needs_mutation_rows};
 pub use node::{NodeEvent, WriterNode};
 pub use replacement::RowReplacement;
 pub use replica::{

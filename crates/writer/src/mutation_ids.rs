@@ -15,6 +15,7 @@ use livejoin_data::{
     encode_row, get_partition,
 };
 use livejoin_progress::Version;
+use livejoin_sql::MUTATION_QUERY_NAME;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::key_buckets::{FIRST_BUCKET, HashedKey, KeyBuckets, OpenCommit, get_stream, write_system_row};
@@ -61,6 +62,11 @@ impl MutationId {
         }
         buckets.write_key(commit, &self.key, &system_row, now);
     }
+}
+
+/// Returns whether the rows of `MUTATION_TABLE` must be copied before a deploy of `partition_count` replaces `deployed`.
+pub fn needs_mutation_rows(deployed: &Schema, partition_count: u32) -> bool {
+    deployed.partition_count != partition_count || deployed.waiting_queries.contains_key(MUTATION_QUERY_NAME)
 }
 
 /// Writes the row of `MUTATION_TABLE` that belongs to `system_row`, and lists `partition` there.
@@ -198,6 +204,11 @@ impl MutationIds {
         self.buckets.observe_commits(committed_version, now);
     }
 
+    /// See `KeyBuckets::forget_copies`.
+    pub fn forget_copies(&mut self) {
+        self.buckets.forget_copies();
+    }
+
     /// Stores `ids` for the commit at `version`, and deletes a few expired ones. Each change is applied to `replica`, and
     /// passed to `add_change` for the log.
     pub fn add_commit(
@@ -213,8 +224,8 @@ impl MutationIds {
         delete_expired_keys(commit, &mut self.buckets, ids.len(), now);
     }
 
-    /// Adds `KeyBuckets::copy_mutation_rows` to the newest commit of `writer`, unless the deployed application has
-    /// `partition_count` partitions.
+    /// Adds `KeyBuckets::copy_mutation_rows` to the newest commit of `writer`, if the deployed application
+    /// `needs_mutation_rows`.
     pub fn copy_rows(
         &mut self,
         replica: &mut WriterReplica,
@@ -222,7 +233,7 @@ impl MutationIds {
         partition_count: u32,
         bucket_count: usize,
     ) {
-        if replica.get_application().is_some_and(|it| it.get_schema().partition_count != partition_count) {
+        if replica.get_application().is_some_and(|it| needs_mutation_rows(it.get_schema(), partition_count)) {
             let version = writer.get_version();
             let add_change = |stream, change: Change<'_>| writer.add_change(stream, change);
             let commit = &mut ReplicaCommit { replica, version, add_change };

@@ -269,7 +269,6 @@ fn list_the_mutations_from_before_a_change_of_the_partition_count() {
 }
 
 #[test]
-#[should_panic(expected = "WRONG3: a failover discards the copies of mutation rows in their new partitions")]
 fn list_the_surviving_mutations_after_a_failover_to_before_a_change_of_the_partition_count() {
     let mut failover = Failover::start();
     (1..=4).for_each(|id| _ = commit_client_mutation(&failover.cluster, &failover.primary.server, id));

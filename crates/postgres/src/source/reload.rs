@@ -13,7 +13,7 @@ use std::time::Duration;
 use livejoin_data::{ProvenLoss, Schema, TableId};
 use livejoin_progress::Version;
 use livejoin_sql::{Application, MUTATION_QUERY_NAME};
-use livejoin_writer::{BUILT_IN_TABLES, LoadRouter, RowCodec};
+use livejoin_writer::{BUILT_IN_TABLES, LoadRouter, RowCodec, needs_mutation_rows};
 use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState, WalPosition};
@@ -66,6 +66,11 @@ impl Ingest<'_> {
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
             schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
+            // That deploy may have changed the partition count, and the fork discards the rows in the new partitions.
+            if schema.cluster_version >= 13 {
+                schema.waiting_queries.insert(MUTATION_QUERY_NAME.to_owned(), "its rows are being copied".to_owned());
+                self.active.mutation_ids.forget_copies();
+            }
             let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
             self.deploy_application(application.expect("the queries were split before"), head.position + 1);
         } else if may_lack_commits {
@@ -233,7 +238,7 @@ impl Ingest<'_> {
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
         self.set_remaining_snapshot_time(Some(Duration::ZERO));
         let partition_count = mapping.application.get_schema().partition_count;
-        if self.replica.get_application().is_some_and(|it| it.get_schema().partition_count != partition_count) {
+        if self.replica.get_application().is_some_and(|it| needs_mutation_rows(it.get_schema(), partition_count)) {
             self.writer.add_commit(self.writer.get_version().position + 1);
             self.active.mutation_ids.copy_rows(self.replica, self.writer, partition_count, usize::MAX);
             self.write_checkpoint(false);

@@ -5,7 +5,7 @@
 use livejoin_cluster::Environment;
 use livejoin_data::Schema;
 use livejoin_sql::{Application, MUTATION_QUERY_NAME};
-use livejoin_writer::{ReplicaContents, withdraw_routings};
+use livejoin_writer::{ReplicaContents, needs_mutation_rows, withdraw_routings};
 
 use super::Primary;
 use crate::Request;
@@ -30,7 +30,7 @@ pub(super) fn withdraw_derived_rows(current: &Application, position: u64) -> Opt
 
 impl<Caller> Primary<Caller> {
     fn needs_mutation_rows(&self, partition_count: u32) -> bool {
-        self.get_schema().is_some_and(|schema| schema.partition_count != partition_count || is_query_waiting(schema))
+        self.get_schema().is_some_and(|schema| needs_mutation_rows(schema, partition_count))
     }
 
     /// Returns whether `end_mutation_wait` is due. It is not while the fork that needs the wait may be the next request.
