@@ -648,6 +648,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1202 | **partly fixed** | [JSON documents take more of an engine's disk than in `540a432`](T1202-json-rows-take-more-disk.md) |
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 | T1501 | fixed | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |
+| T2001 | fixed | [a resume across the copy of an emptied partition was reset](T2001-empty-copy-passes-for-the-past.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 

@@ -165,7 +165,8 @@ impl Loads {
             source,
             point,
             remaining_stream_count: streams.len(),
-            last_change_position: 0,
+            // Before its start, a copy may have lacked rows that the table had.
+            last_change_position: source.get_start_position().min(point.as_of.position),
             held_changes: held_changes.unwrap_or_default(),
             changes: Vec::new(),
             change_bytes: 0,
