@@ -546,8 +546,11 @@ impl Node for Engine {
 
     fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
         self.lifecycle.set_members(&self.config.name, members);
-        self.restarting_engines.get_or_insert_default().set_members(members, environment.get_time());
-        self.update_owned_partitions(environment.get_time());
+        // A draining engine would gain the partitions of others that drain.
+        if !self.lifecycle.is_draining() {
+            self.restarting_engines.get_or_insert_default().set_members(members, environment.get_time());
+            self.update_owned_partitions(environment.get_time());
+        }
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {

@@ -10,6 +10,9 @@ const GROWTH_PERIOD: Duration = Duration::from_secs(3);
 /// The views have grown if their number has risen by one part in this many. Churn replaces views without adding any.
 const GROWTH_DIVISOR: usize = 50;
 
+/// Fewer new views are no growth either, since new tabs add them. An engine opens thousands of standbys per second.
+const GROWTH_VIEW_COUNT_MIN: usize = 64;
+
 /// An engine that is too busy for its standbys must not stop a rolling restart.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -75,7 +78,7 @@ impl Lifecycle {
             }
             State::OpeningStandbys { deadline, view_count, grown_at } => {
                 let sample = take_sample();
-                if sample.view_count > *view_count + *view_count / GROWTH_DIVISOR {
+                if sample.view_count > *view_count + GROWTH_VIEW_COUNT_MIN.max(*view_count / GROWTH_DIVISOR) {
                     (*view_count, *grown_at) = (sample.view_count, now);
                 }
                 if now >= *deadline || (now >= *grown_at + GROWTH_PERIOD && !sample.are_standbys_delayed) {
@@ -91,7 +94,38 @@ impl Lifecycle {
         matches!(self.state, State::Running)
     }
 
+    pub fn is_draining(&self) -> bool {
+        matches!(self.state, State::AnnouncingDrain { .. } | State::Draining)
+    }
+
     pub fn is_drained(&self, view_count: usize) -> bool {
         !self.has_successor || (view_count == 0 && matches!(self.state, State::Draining))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the seconds until an engine that joins beside one in `other_state` has its standbys.
+    fn measure_wait(other_state: MemberState, count_views: fn(usize) -> usize, are_standbys_delayed: bool) -> usize {
+        let (mut lifecycle, start) = (Lifecycle::default(), Instant::now());
+        let (zone, machine, address) = Default::default();
+        lifecycle.set_members("a", &[Member { name: "b".into(), zone, machine, address, state: other_state }]);
+        let has_standbys = |elapsed_s: &usize| {
+            let sample = LifecycleSample { is_loaded: true, view_count: count_views(*elapsed_s), are_standbys_delayed };
+            lifecycle.advance_state(start + Duration::from_secs(*elapsed_s as u64), || sample);
+            lifecycle.has_standbys()
+        };
+        (0..1000).find(has_standbys).unwrap()
+    }
+
+    #[test]
+    fn wait_for_standbys_only_while_they_open_in_a_running_cluster() {
+        assert_eq!(measure_wait(MemberState::Joining, |elapsed_s| 1000 * elapsed_s, true), 0);
+        assert_eq!(measure_wait(MemberState::Ready, |elapsed_s| 10 * elapsed_s, false), 3);
+        assert_eq!(measure_wait(MemberState::Ready, |elapsed_s| 1000 * elapsed_s.min(10), false), 13);
+        assert_eq!(measure_wait(MemberState::Ready, |elapsed_s| 1000 * elapsed_s, false), 60);
+        assert_eq!(measure_wait(MemberState::Ready, |_| 0, true), 60);
     }
 }

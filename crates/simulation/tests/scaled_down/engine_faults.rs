@@ -194,6 +194,19 @@ fn remove_engines_at_once_or_in_turn_without_a_delay() {
 }
 
 #[test]
+fn load_no_partition_on_engines_that_drain_together() {
+    let mut simulation = start_four_engines();
+    let engines = simulation.cluster.list_nodes(Role::Engine).take(3);
+    let count_inputs = |simulation: &mut Simulation| {
+        Vec::from_iter(engines.clone().map(|node| simulation.cluster.get_status(node)["input_count"].clone()))
+    };
+    let initial_counts = count_inputs(&mut simulation);
+    engines.clone().for_each(|engine| simulation.cluster.drain_process(engine));
+    simulation.run_for(SECOND * 9 / 20);
+    assert_eq!(count_inputs(&mut simulation), initial_counts);
+}
+
+#[test]
 fn exit_at_once_if_all_engines_are_terminated() {
     assert!(drain_engines(&mut start_four_engines(), 4) < SECOND);
 }
