@@ -243,3 +243,20 @@ tests:
           - exp_labels: { job: livejoin, severity: critical }
             exp_annotations:
               summary: "No gateway is up, so no client can connect."
+
+  # Only the active source alerts.
+  - interval: 1m
+    input_series:
+      - series: livejoin_postgres_failed_queries{instance="a",job="livejoin"}
+        values: 0x5 1x20
+      - series: livejoin_postgres_is_streaming{instance="a",job="livejoin"}
+        values: 1x15 0x10
+    alert_rule_test:
+      - { alertname: LivejoinQueriesRefused, eval_time: 4m, exp_alerts: [] }
+      - alertname: LivejoinQueriesRefused
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: a, job: livejoin, severity: critical }
+            exp_annotations:
+              summary: "Deployed queries do not compile. `livejoin status` names them."
+      - { alertname: LivejoinQueriesRefused, eval_time: 20m, exp_alerts: [] }

@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "Results are more than 2 s behind the upstream ({{ $labels.cause }})."
 
+      - alert: LivejoinQueriesRefused
+        expr: livejoin_postgres_failed_queries > 0 and on (job, instance) livejoin_postgres_is_streaming == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Deployed queries do not compile. `livejoin status` names them."
+
       - alert: LivejoinViewsDelayed
         expr: livejoin_engine_frontier_lag_seconds > 2
         for: 1m

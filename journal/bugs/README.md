@@ -573,6 +573,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T203 | fixed | [a deploy without `allow_breaking` can end subscriptions](T203-deploy-ends-new-subscriptions.md) |
 | TOOL26 | fixed | [the documented config map omitted `queries/`](TOOL26-config-map-omits-query-files.md) |
 | T1901 | fixed | [HAProxy ran a query that timed out 11 times](T1901-haproxy-repeats-timeouts.md) |
+| T1903 | fixed | [the replacement of a log server at another address could wait forever](T1903-moved-log-server-leads.md) |
+| T1904 | fixed | [no alert reported a broken query, and a refusal did not name the finalization](T1904-missing-alert-and-hint.md) |
 | T305 | **partly fixed** | [`finalize-upgrade` ignores an old node that fell silent before all others restarted](T305-finalize-forgets-a-silent-node.md) |
 | J1 | fixed | [a live update could wait for memory for ever](J1-updates-wait-for-memory.md) |
 | J2 | fixed | [a node never closed the link of a silent peer](J2-silent-peers.md) |

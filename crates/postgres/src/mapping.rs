@@ -98,7 +98,11 @@ impl Mapping {
                 && !self.is_read_by_new_query(mapping, current)
         };
         let tables = self.tables.iter().filter(|mapping| !is_left_waiting(mapping)).cloned().collect();
-        Self { tables, ..self.clone() }.check_complete(source)
+        let result = Self { tables, ..self.clone() }.check_complete(source);
+        match (result, self.application.format_finalization_hint()) {
+            (Err(SourceError::Setup(message)), Some(hint)) => Err(SourceError::Setup(format!("{message}\n{hint}"))),
+            (result, _) => result,
+        }
     }
 
     /// Returns whether a query that `current` lacks, or its guard, reads the table of `mapping`, which is among `tables`.

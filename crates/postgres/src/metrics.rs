@@ -46,7 +46,7 @@ impl SourceMetrics {
                 "Queries that wait for their definitions, as of this source's last deploy",
                 &self.waiting_queries,
             ),
-            ("failed_queries", "Queries that do not compile, as of this source's last deploy", &self.failed_queries),
+            ("failed_queries", "Deployed queries that do not compile", &self.failed_queries),
             (
                 "snapshot_remaining_seconds",
                 "Estimate for the running snapshot; -1 if unknown",

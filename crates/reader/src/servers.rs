@@ -43,6 +43,8 @@ struct Lag {
 #[derive(Default)]
 struct Server {
     address: Address,
+    /// Whether `address` has changed since the last link closed.
+    is_address_new: bool,
     /// Carries records and parts.
     live_link: Option<LinkHealth>,
     /// Carries snapshots, so that parts never queue behind them. Open only while loads are in flight.
@@ -214,17 +216,29 @@ impl Servers {
         }
     }
 
-    /// Returns the index of a server for which the leader has another address, and that address.
+    /// Returns the index of a server for which the leader has another address, and that address. The leader itself may be
+    /// the one that has moved. So without it, any healthy server can name the address of one that cannot be reached.
     pub fn find_moved_server(&self) -> Option<(usize, Address)> {
-        let is_leader = |server: &&Server| server.is_healthy && server.report.is_some_and(|report| report.is_leader);
-        let addresses = &self.servers.iter().find(is_leader)?.identity.as_ref()?.servers;
-        let index = self.servers.iter().zip(addresses).position(|(server, address)| server.address != *address)?;
-        Some((index, addresses[index].clone()))
+        let is_leader = |server: &&Server| server.report.is_some_and(|report| report.is_leader);
+        let mut healthy_servers = self.servers.iter().filter(|server| server.is_healthy);
+        let leader = healthy_servers.clone().find(is_leader);
+        // Two servers can name different addresses, so each address gets one attempt.
+        let is_unreachable =
+            |server: &Server| server.is_handshake_overdue || (server.live_link.is_none() && !server.is_address_new);
+        let find_other_address = |informant: &Server| {
+            let addresses = &informant.identity.as_ref()?.servers;
+            let index = (self.servers.iter().zip(addresses)).position(|(server, address)| {
+                server.address != *address && (leader.is_some() || is_unreachable(server))
+            })?;
+            Some((index, addresses[index].clone()))
+        };
+        leader.map_or_else(|| healthy_servers.find_map(find_other_address), find_other_address)
     }
 
     /// Must follow `disconnect`.
     pub fn set_address(&mut self, index: usize, address: Address) {
         self.servers[index].address = address;
+        self.servers[index].is_address_new = true;
     }
 
     /// Reconnects where due, and reevaluates which servers are in contact with the leader and not behind.

@@ -157,6 +157,9 @@ impl Application {
         let warnings = std::mem::take(&mut file.warnings).into_iter().map(attach_schema).collect();
         let application = Self::compile_each_query(schema.into(), &source.queries_sql)?;
         let mut errors: Vec<_> = application.refused_queries.iter().map(|refused| refused.cause.clone()).collect();
+        if let (Some(error), Some(hint)) = (errors.last_mut(), application.format_finalization_hint()) {
+            error.message += &format!("; {hint}");
+        }
         for (name, location) in &file.row_security_tables {
             if application.schema.find_table(name).is_some_and(|table| application.is_table_used(table.id))
                 && let Some(problem) = find_row_security_problem(source, &application.schema, name)?

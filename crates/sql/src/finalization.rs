@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use livejoin_data::Schema;
-use livejoin_progress::ProtocolVersion;
+use livejoin_progress::{ProtocolRange, ProtocolVersion};
 
 use crate::application::{Application, RefusedQuery};
 use crate::row_security::list_unrestricted_queries;
@@ -39,6 +39,19 @@ impl fmt::Display for UpgradeRefusals {
 }
 
 impl Application {
+    /// Returns an addition to the error of a deploy, if some queries are refused only until the upgrade is finalized.
+    pub fn format_finalization_hint(&self) -> Option<String> {
+        let cluster_version = ProtocolRange::get_supported().max;
+        if self.list_refused_queries().is_empty() || cluster_version <= self.get_schema().cluster_version {
+            return None;
+        }
+        let next = self.replace_schema(Schema { cluster_version, ..Schema::clone(self.get_schema()) });
+        let names = self.list_refused_queries().iter().map(|refused| refused.name.as_str());
+        let names = Vec::from_iter(names.filter(|name| next.get_query(name).is_ok()));
+        let hint = "these queries are accepted once `livejoin finalize-upgrade` has run";
+        (!names.is_empty()).then(|| format!("{hint}: {}", names.join(", ")))
+    }
+
     /// Fails if a query that compiles at the present cluster version is refused at `cluster_version`.
     pub fn check_cluster_version(&self, cluster_version: ProtocolVersion) -> Result<(), UpgradeRefusals> {
         if cluster_version <= self.get_schema().cluster_version {

@@ -622,6 +622,20 @@ fn hide_a_later_column_only_once_the_upgrade_is_finalized() {
 }
 
 #[test]
+fn name_the_finalization_if_it_would_accept_a_refused_query() {
+    let schema_sql = "CREATE TABLE orders (id int PRIMARY KEY, team_id int, items jsonb)";
+    let current = compile_files(schema_sql, "", None).unwrap();
+    let schema = livejoin_data::Schema { cluster_version: 12, ..livejoin_data::Schema::clone(current.get_schema()) };
+    let previous = current.replace_schema(schema);
+    let has_hint = |value: &str| {
+        let query = format!("-- name: skus\nSELECT {value} AS sku FROM orders, jsonb_array_elements(items) item");
+        let error = compile_files(schema_sql, &query, Some(&previous)).unwrap_err();
+        error.message.ends_with("once `livejoin finalize-upgrade` has run: skus")
+    };
+    assert_eq!(["item ->> 'sku'", "missing"].map(has_hint), [true, false]);
+}
+
+#[test]
 fn refuse_a_query_that_could_use_an_operator_or_overload_of_the_schema_file() {
     let operator =
         |operand: &str| format!("CREATE OPERATOR = (LEFTARG = {operand}, RIGHTARG = {operand}, FUNCTION = f)");

@@ -814,7 +814,6 @@ impl Ingest<'_> {
         tracing::info!(%version, ?waiting_tables, ?waiting_queries, waiting_stream_count, "deploying an application");
         self.metrics.waiting_queries.set(waiting_queries.len() as i64);
         self.metrics.waiting_tables.set(waiting_tables.len() as i64);
-        self.metrics.failed_queries.set(application.list_refused_queries().len() as i64);
         application.list_refused_queries().iter().for_each(|refused| tracing::error!("{refused}"));
         self.replica.extend_application(Arc::new(application));
     }

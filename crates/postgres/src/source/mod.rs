@@ -316,6 +316,8 @@ impl Node for Source {
         let writer_deadline = self.node.writer.poll(environment);
         self.metrics.is_active.set(self.active.is_some().into());
         self.metrics.is_streaming.set(self.get_streaming_state().is_some().into());
+        let application = self.node.replica.get_application();
+        self.metrics.failed_queries.set(application.map_or(0, |it| it.list_refused_queries().len() as i64));
         if let Some(head) = self.node.get_committed_head() {
             self.metrics.committed_position.set(head.version.position as i64);
         }

@@ -103,6 +103,23 @@ fn use_the_new_address_of_a_server_if_the_primaries_restart_before_the_log_serve
     cluster.commit_operations(&crate::stalls::create_large_operations()).unwrap();
 }
 
+#[test]
+fn commit_through_a_moved_leader_while_another_server_has_its_old_address() {
+    let mut moved_leader_count = 0;
+    for (seed, restarted_index) in (0..8).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut cluster = Cluster::start(seed);
+        cluster.move_server(0);
+        cluster.restart_server(restarted_index);
+        cluster.run_for(Duration::from_secs(10));
+        moved_leader_count += usize::from(cluster.find_leader() == Some(0));
+        cluster.commit_operations(&[]).unwrap();
+        cluster.restart_server(3 - restarted_index);
+        cluster.wait_until(|cluster| (0..SERVER_COUNT).all(|index| cluster.is_server_ready(index)));
+        cluster.commit_operations(&[]).unwrap();
+    }
+    assert!(moved_leader_count > 0);
+}
+
 /// A restore takes its position from the clock, so a forked log with a small position stands for one whose clock is behind.
 #[test]
 #[should_panic(expected = "N71: a running reader ignores a single restored server with a low timeline and position")]

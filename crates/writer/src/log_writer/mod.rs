@@ -266,17 +266,28 @@ impl LogWriter {
         }
     }
 
-    /// Adopts the leader's addresses, which change when it restarts after the replacement of a server.
+    /// Adopts the leader's addresses, which change when it restarts after the replacement of a server. If the leader is that
+    /// server, only its followers can name its address.
     fn follow_moved_server(&mut self, environment: &mut dyn Environment) {
-        let leader = self.session.as_ref().map(|session| &self.servers[session.get_leader_index()]);
-        let identity = leader.and_then(|leader| leader.identity.as_ref());
-        if let Some(LogIdentity { servers: addresses, .. }) = identity.filter(|it| Some(it.log_id) == self.log_id)
-            && let Some(index) =
-                self.servers.iter().zip(addresses).position(|(it, address)| it.get_address() != address)
-        {
-            tracing::info!(index, address = addresses[index], "a log server has moved");
-            let server = Server::new(addresses[index].clone());
-            std::mem::replace(&mut self.servers[index], server).close_link(environment);
+        let now = environment.get_time();
+        let leader_index =
+            self.session.as_ref().map_or_else(|| choose_leader(&self.servers, 0, now), Session::get_leader_index);
+        let find_other_address = |server: &Server, index: usize| {
+            let identity = server.identity.as_ref().filter(|it| Some(it.log_id) == self.log_id)?;
+            let address = identity.servers.get(index).filter(|it| *it != self.servers[index].get_address())?;
+            Some((index, address.clone()))
+        };
+        let leader = &self.servers[leader_index];
+        let moved_server = if leader.identity.is_none() && !leader.is_reachable(now) {
+            let mut followers = self.servers.iter().filter(|server| server.reported_leader == Some(leader_index));
+            followers.find_map(|follower| find_other_address(follower, leader_index))
+        } else {
+            self.session.as_ref().and_then(|_| (0..self.servers.len()).find_map(|it| find_other_address(leader, it)))
+        };
+        let Some((index, address)) = moved_server else { return };
+        tracing::info!(index, address, "a log server has moved");
+        std::mem::replace(&mut self.servers[index], Server::new(address)).close_link(environment);
+        if self.session.is_some() {
             self.start_keepalive(environment);
         }
     }
