@@ -59,11 +59,19 @@ of a shared and overloaded machine, once each. The figure is the slowest deliver
 | Simulated primary | 472 ms | 189 ms |
 | PostgreSQL | 5,673 ms | 387 ms |
 
+If the deploy instead changes the board's query to read that column, 12,000 views are replaced at once. The slowest first result of a tab was as follows, at load averages of 90 to 190. A change of the
+board that reads no further column gave 1.3 s.
+
+| Upstream | Without preloading | With it |
+| --- | --- | --- |
+| Simulated primary | 6.5 s | 2.0 and 2.6 s |
+| PostgreSQL | 7.9 s | 2.0 s |
+
 ## Costs, and what stands in the way
 
 - Operators keep the rows that they hold until those change, so such a row is in memory twice.
-- No merge of an input starts while it is replaced. Its changes wait in memory, and a bulk write meanwhile pauses it.
+- No merge of an input starts while it is replaced. Its changes wait in memory, and a bulk write meanwhile [suspends the replacement](bugs/T2004-import-waits-for-a-widening.md).
 - A deploy takes as long as the slowest engine's load. Of a smaller table, a query that reads the further column waits for its partition's load, and up to 2 s more while standbys there pass `V`.
 - A deploy that reads a further *table* still switches before the engines have it.
 - A rewind to before the end of a widening loads that input again.
-- A copy is not equal if a read column changes its type or has unreadable values, or before `finalize-upgrade`. Its queries then wait for the load, as before.
+- A copy is not equal if a read column changes its type, if [a value is omitted](bugs/T2003-unreadable-value-makes-a-copy-unequal.md), or before `finalize-upgrade`. Its queries then wait for the load, as before.

@@ -651,6 +651,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1301 | fixed | [`up` never became ready if the primaries refused its admin token](T1301-readiness-depends-on-the-admin-token.md) |
 | T1501 | fixed | [an added query is briefly unknown after the reply to its deploy](T1501-query-is-unknown-after-its-deploy.md) |
 | T2001 | fixed | [a resume across the copy of an emptied partition was reset](T2001-empty-copy-passes-for-the-past.md) |
+| T2002 | **open** | [a rewind to before a further column loads its input again](T2002-rewind-to-before-a-further-column.md) |
+| T2003 | fixed | [one unreadable value made a deploy's copy unequal](T2003-unreadable-value-makes-a-copy-unequal.md) |
+| T2004 | **partly fixed** | [an import during the load of a further column stalled unchanged queries](T2004-import-waits-for-a-widening.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 

@@ -62,9 +62,8 @@ impl Engine {
             };
             let loading_streams = loading_streams.get_or_insert_with(|| self.reader.map_loading_streams());
             for input in query.get_inputs(query.get_partition(&fetch.request.parameters)) {
-                let Some(&stream) = loading_streams.get(&input).filter(|_| !self.reader.is_input_loaded(input)) else {
-                    continue;
-                };
+                let is_awaited = !self.reader.is_input_loaded(input) || replica.replacements.has_input(input);
+                let Some(&stream) = loading_streams.get(&input).filter(|_| is_awaited) else { continue };
                 let delayed = inputs.entry(input).or_insert_with(|| DelayedInput {
                     input,
                     stream,

@@ -25,9 +25,19 @@ const LOADING_COUNT_MAX: usize = 4;
 /// The time for which a written base waits for the plans that need older records. Standbys trail the log by up to 2 s.
 const LAGGING_PLAN_TIMEOUT: Duration = Duration::from_secs(3);
 const LAGGING_PLAN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A longer pause of the input suspends its replacement.
+const PAUSE_DURATION_MAX: Duration = Duration::from_millis(300);
+/// A suspended replacement starts again once its input has not been paused for this long.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
+/// No replacement is suspended later than this after its first suspension. A deploy waits 20 s for its progress.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The states are in the order of their transitions. An engine without a store skips `Writing` and `AwaitingPlans`.
 enum ReplacementState {
+    /// The input has been paused for its unmerged changes, and no merge starts in the states below.
+    Suspended {
+        until: Instant,
+    },
     /// The input has not reached the newest deploy and fork, or its first base is still being written.
     AwaitingInput,
     /// The dataflow has a widening from here on. It has yet to receive the records up to its version, or to visit its history.
@@ -48,6 +58,9 @@ enum ReplacementState {
 struct Replacement {
     layout: StoredLayout,
     state: ReplacementState,
+    /// Present while the input is paused.
+    paused_at: Option<Instant>,
+    first_suspended_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -58,13 +71,20 @@ pub(crate) struct Replacements {
 }
 
 impl Replacements {
+    pub fn has_input(&self, input: InputId) -> bool {
+        self.inputs.contains_key(&input)
+    }
+
     pub fn has_snapshot(&self, input: InputId, snapshot: SnapshotId) -> bool {
         self.inputs.get(&input).is_some_and(|it| matches!(it.state, ReplacementState::Loading(_, id) if id == snapshot))
     }
 
     fn count_loading_inputs(&self) -> usize {
-        use ReplacementState::{Loading, Preparing, Writing};
-        self.inputs.values().filter(|it| matches!(it.state, Preparing(_) | Loading(..) | Writing(_))).count()
+        use ReplacementState::{Loading, Preparing, Suspended, Writing};
+        self.inputs
+            .values()
+            .filter(|it| matches!(it.state, Suspended { .. } | Preparing(_) | Loading(..) | Writing(_)))
+            .count()
     }
 
     fn list_inputs(&self, predicate: impl Fn(InputId, &Replacement) -> bool) -> Vec<InputId> {
@@ -75,7 +95,7 @@ impl Replacements {
 impl ReplacementState {
     fn find_version(&self) -> Option<Version> {
         match self {
-            Self::AwaitingInput => None,
+            Self::Suspended { .. } | Self::AwaitingInput => None,
             Self::Preparing(version) | Self::Loading(version, _) => Some(*version),
             Self::Writing(base) | Self::AwaitingPlans { version: base, .. } | Self::Finishing(base) => {
                 Some(base.version)
@@ -100,10 +120,13 @@ impl EngineReplica {
             free_count = free_count.saturating_sub(1);
             if reader.is_input_loaded(input) {
                 let layout = self.dataflow.get_stored_layout(input);
-                self.replacements
-                    .inputs
-                    .entry(input)
-                    .or_insert(Replacement { layout, state: ReplacementState::AwaitingInput });
+                let replacement = Replacement {
+                    layout,
+                    state: ReplacementState::AwaitingInput,
+                    paused_at: None,
+                    first_suspended_at: None,
+                };
+                self.replacements.inputs.entry(input).or_insert(replacement);
             } else {
                 reader.reload_input(input, InvalidationCause::Requested);
             }
@@ -111,9 +134,33 @@ impl EngineReplica {
         let mut fuel = STEP_ROW_COUNT;
         // An input that is not loaded has an invalidation among the reader's events.
         for input in self.replacements.list_inputs(|input, _| reader.is_input_loaded(input)) {
+            self.suspend_replacement(reader, input, now);
             deadline = deadline.into_iter().chain(self.advance_replacement(reader, input, &mut fuel, now)).min();
         }
         deadline
+    }
+
+    /// Discards the work of a replacement that keeps `input` paused, if only a pending deploy needs it.
+    fn suspend_replacement(&mut self, reader: &mut LogReader, input: InputId, now: Instant) {
+        let Replacement { layout, state, paused_at, first_suspended_at } =
+            self.replacements.inputs.get_mut(&input).expect("it is listed");
+        let is_paused = self.bases.as_ref().is_some_and(|bases| bases.is_paused(input));
+        *paused_at = is_paused.then(|| paused_at.unwrap_or(now));
+        let is_due = match state {
+            ReplacementState::Suspended { .. } => is_paused,
+            ReplacementState::AwaitingPlans { .. } | ReplacementState::Finishing(_) => false,
+            _ => paused_at.is_some_and(|time| now >= time + PAUSE_DURATION_MAX),
+        };
+        let suspended_at = first_suspended_at.unwrap_or(now);
+        if is_due
+            && now < suspended_at + SUSPENSION_TIMEOUT
+            && self.application.get_schema().upcoming_columns.contains_key(&input.get_table())
+        {
+            let (layout, state) = (layout.clone(), ReplacementState::Suspended { until: now + SUSPENSION_DURATION });
+            self.cancel_replacement(reader, input);
+            let replacement = Replacement { layout, state, paused_at: None, first_suspended_at: Some(suspended_at) };
+            self.replacements.inputs.insert(input, replacement);
+        }
     }
 
     /// Makes at most one transition. Returns when to call again, unless an event of the reader or the store has to come first.
@@ -125,7 +172,7 @@ impl EngineReplica {
         now: Instant,
     ) -> Option<Instant> {
         let Self { replacements, dataflow, backlog, bases, .. } = self;
-        let Replacement { layout, state } = replacements.inputs.get_mut(&input).expect("it is listed");
+        let Replacement { layout, state, .. } = replacements.inputs.get_mut(&input).expect("it is listed");
         let is_writing = matches!(state, ReplacementState::Loading(..) | ReplacementState::Writing(_));
         if is_writing && bases.as_mut().is_some_and(|bases| bases.get_store_mut().are_writes_paused()) {
             tracing::warn!(?input, "no room for a second base: dropping the input before its reload");
@@ -133,6 +180,8 @@ impl EngineReplica {
             return Some(now);
         }
         match state {
+            ReplacementState::Suspended { until } if now < *until => return Some(*until),
+            ReplacementState::Suspended { .. } => *state = ReplacementState::AwaitingInput,
             ReplacementState::AwaitingInput => {
                 let version = reader.get_frontier(input).get_complete_version();
                 if version < self.newest_fork.max(self.newest_deploy_version)

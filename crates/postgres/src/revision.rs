@@ -288,6 +288,11 @@ impl TableRevision {
         self.has_omitted_values() && (newer.has_omitted_values() || !is_column_subset)
     }
 
+    /// Returns whether every value, or its marker if it is unreadable, depends only on PostgreSQL's row, and so is the same in any copy.
+    pub fn has_reproducible_values(&self) -> bool {
+        !self.has_omitted_values() && !self.has_stale_values
+    }
+
     fn has_omitted_values(&self) -> bool {
         self.columns.values().any(|column| column.has_omitted_value)
     }

@@ -214,10 +214,10 @@ impl Loads {
         self.has_cancelled_jobs = true;
     }
 
-    /// Returns the unfinished streams of followed inputs. Those that wait for a retry come last.
+    /// Returns the unfinished streams of inputs and snapshots. Those that wait for a retry come last.
     pub fn list_unfinished_streams(&self) -> impl Iterator<Item = (InputId, StreamId)> {
         let requested = self.requests.values().flat_map(|request| request.loads.values().flatten());
-        let loads = requested.chain(&self.unsent).chain(&self.delayed).filter(|load| load.target.snapshot.is_none());
+        let loads = requested.chain(&self.unsent).chain(&self.delayed);
         loads.map(|load| (load.target.input, load.stream))
     }
 

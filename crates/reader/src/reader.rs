@@ -127,7 +127,7 @@ impl LogReader {
         &self.record_times
     }
 
-    /// Returns a stream whose rows each loading input lacks, preferring one that no server could serve.
+    /// Returns a stream whose rows the load or a snapshot of each input lacks, preferring one that no server could serve.
     pub fn map_loading_streams(&self) -> FxHashMap<InputId, StreamId> {
         self.loads.list_unfinished_streams().collect()
     }

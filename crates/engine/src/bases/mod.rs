@@ -305,6 +305,10 @@ impl Bases {
         self.store.get_disk_bytes(input)
     }
 
+    pub fn is_paused(&self, input: InputId) -> bool {
+        self.states.get(&input).is_some_and(|state| state.is_paused)
+    }
+
     pub fn get_paused_count(&self) -> usize {
         self.paused_inputs.len()
     }

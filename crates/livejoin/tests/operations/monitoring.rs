@@ -59,10 +59,14 @@ fn name_the_stream_and_shard_that_a_view_waits_on() {
 
         traffic.stop_writer().await;
         cluster.run_command("rewind --position=0").await.unwrap();
-        // A query of a new column makes the engine reload the stream, so the view waits for rows instead of a part.
+        withhold_streams(&cluster, json!([])).await;
+        let is_recovered = |snapshot: &Snapshot| snapshot.problems.is_empty() && snapshot.reset_counts["rewind"] > 0;
+        wait_for_snapshot(&cluster, "the resets are counted", is_recovered).await;
+
+        // The changed query reads a new column, so its view waits for rows instead of a part.
+        withhold_streams(&cluster, json!([{"table": "notes", "partition": partition}])).await;
         fs::write(cluster.get_path("schema.sql"), SCHEMA.replace(");", ", title text);")).unwrap();
-        let query = "-- name: titles\nSELECT title FROM notes WHERE owner_id = :owner_id;";
-        fs::write(cluster.get_path("queries.sql"), [QUERIES, query].concat()).unwrap();
+        fs::write(cluster.get_path("queries.sql"), QUERIES.replace(";", " AND title IS NULL;")).unwrap();
         cluster.run_command("deploy --app=.").await.unwrap();
         let is_loading = |snapshot: &Snapshot| {
             let mut streams = snapshot.delayed_streams.iter();
@@ -70,8 +74,7 @@ fn name_the_stream_and_shard_that_a_view_waits_on() {
         };
         wait_for_snapshot(&cluster, "the load is reported", is_loading).await;
         withhold_streams(&cluster, json!([])).await;
-        let is_recovered = |snapshot: &Snapshot| snapshot.problems.is_empty() && snapshot.reset_counts["rewind"] > 0;
-        wait_for_snapshot(&cluster, "the resets are counted", is_recovered).await;
+        wait_for_snapshot(&cluster, "the load has ended", |snapshot| snapshot.problems.is_empty()).await;
 
         cluster.stop_node("log-2", Signal::KILL).await;
         let snapshot =

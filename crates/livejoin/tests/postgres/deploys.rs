@@ -116,15 +116,18 @@ fn answer_an_added_query_at_the_reply_to_its_deploy() {
 
 /// Returns the result of a resume whose token precedes `missed_statements` and a deploy that copies the table.
 fn resume_across_copy(missed_statements: &[&str], has_restart: bool) -> Value {
-    const QUERY: &str = "SELECT count(*) AS row_count FROM items";
-    let mut script = Script::start(&format!("{SCHEMA} ALTER TABLE items ADD title text;"), QUERY, &[]);
+    resume_query_across_copy(SCHEMA, "SELECT count(*) AS row_count FROM items", missed_statements, has_restart)
+}
+
+fn resume_query_across_copy(schema: &str, query: &'static str, missed_statements: &[&str], has_restart: bool) -> Value {
+    let mut script = Script::start(&format!("{schema} ALTER TABLE items ADD title text;"), query, &[]);
     let subscribe = |cluster: &Cluster, resume| {
         exchange_messages(cluster, &[create_subscribe_message(resume)], |response| response["type"] == "subscribed")
     };
     let first_response = subscribe(&script.cluster, Value::Null);
     missed_statements.iter().for_each(|sql| script.check_followed(sql));
     let (directory, copy_count) = (script.cluster.get_path(""), script.cluster.count_copies());
-    let queries = format!("{QUERY};\n-- name: titles\nSELECT title FROM items");
+    let queries = format!("{query};\n-- name: titles\nSELECT title FROM items");
     write_query(&directory, &queries);
     assert!(create_command(&directory).args(["deploy", "--app=."]).status().unwrap().success());
     let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
@@ -156,6 +159,16 @@ fn resume_across_a_missed_change_a_copy_and_a_restart() {
     let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"], true);
     let message = "N151: a restarted engine resets a resume that has missed a change before the copy";
     assert_eq!(result["resumed"], true, "{message}: {result}");
+}
+
+#[test]
+fn continue_an_input_with_an_unreadable_value_across_its_copy() {
+    let schema =
+        format!("{SCHEMA} ALTER TABLE items ADD tags integer[]; INSERT INTO items VALUES (9, 1, '{{{{1}}}}');");
+    let query = "SELECT count(*) AS row_count FROM items WHERE id < 9 AND tags IS NULL";
+    // A restarted engine finds the rows from before the copy only if the copy is equal.
+    let result = resume_query_across_copy(&schema, query, &["INSERT INTO items VALUES (3, 1)"], true);
+    assert_eq!(result["resumed"], true, "T2003: an unreadable value makes a copy unequal: {result}");
 }
 
 #[test]

@@ -25,8 +25,6 @@ pub(super) fn list_equal_copies(
     let has_same_values = |index: usize| {
         let (old_column, new_column) = (&old.columns[index], table.columns.get(index));
         new_column.is_some_and(|it| it.data_type == old_column.data_type && it.foreign_type == old_column.foreign_type)
-            && !old.may_be_unreadable(index)
-            && !table.may_be_unreadable(index)
     };
     let used_columns = deployed.list_queries().iter().filter_map(|query| query.list_used_columns().remove(&old.id));
     let mut used_columns = used_columns.chain(deployed_schema.upcoming_columns.get(&old.id).cloned());

@@ -265,7 +265,8 @@ impl Tables {
             let exact_copy = self
                 .find_live_copy_of_relation(&copy.mapping)
                 .filter(|live| !live.revision.may_omit_value_of(&copy.revision));
-            let predecessor_id = exact_copy.map(|live| live.id);
+            let is_equal = |live: &&TableCopy| [live, copy].iter().all(|it| it.revision.has_reproducible_values());
+            let predecessor_id = exact_copy.filter(is_equal).map(|live| live.id);
             let original_id = match self.find_copy(&name, true) {
                 Some(_) => exact_copy.map(|live| live.original_id.unwrap_or(live.id)),
                 None => replica.get_application().and_then(|it| find_original_id(it.get_schema(), &name)),

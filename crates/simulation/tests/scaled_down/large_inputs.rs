@@ -6,7 +6,7 @@ use livejoin_cluster::Role;
 use livejoin_log::DiskLimits;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View};
 use livejoin_test_network::LinkLimits;
 use livejoin_writer::FanOutLimits;
 use rand::SeedableRng;
@@ -90,6 +90,64 @@ fn load_no_input_for_a_rewind_of_changes_that_its_base_contains() {
         restart_engine(&mut simulation, false);
         simulation.verify_convergence();
     }
+}
+
+#[test]
+#[should_panic(expected = "T2002: a rewind to before a further column loads its input again")]
+fn load_no_input_for_a_rewind_to_before_a_further_column() {
+    let [control_count, load_count] = ["id", "estimate"].map(|column| {
+        let simulation =
+            &mut start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
+        insert_issues(simulation, 1..=100, 0);
+        let Version { timeline, position } = simulation.history.get_head().point.version;
+        insert_issues(simulation, [101], 0);
+        let mut source = Variant::default().create_source(1);
+        source.schema_sql += "ALTER TABLE issues ADD COLUMN estimate int;";
+        source.queries_sql += &format!("\n-- name: added\nSELECT {column} FROM issues WHERE team_id = :team_id;");
+        let create_deploy =
+            || Request::Deploy { source: source.clone(), allowed_drops: Vec::new(), allow_breaking: true };
+        simulation.writers.send_control_request(&mut simulation.cluster, create_deploy);
+        simulation.run_for(10 * SECOND);
+        let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+        simulation.run_for(5 * SECOND);
+        simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count
+    });
+    assert_eq!(control_count, 0);
+    assert_eq!(load_count, 0, "T2002: a rewind to before a further column loads its input again");
+}
+
+#[test]
+fn deliver_in_time_after_an_import_during_the_load_of_a_further_column() {
+    let config = SimulationConfig {
+        in_memory_probability: 0.0,
+        approval_interval: Some(1000 * SECOND),
+        unwritten_bytes_max: Some(5000),
+        ..Default::default()
+    };
+    let simulation = &mut start_single_engine(config);
+    insert_issues(simulation, 1..=5 * ROW_COUNT, 1);
+    restart_engine(simulation, true);
+    let client = Client::open_view(simulation, UserView { query: "issue_count", team_id: 0, user_id: 0 });
+    client.wait_for_answer(simulation);
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
+    simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
+    simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
+    let count_stale_inputs = |it: &mut Simulation| it.cluster.get_status(engine)["stale_input_count"].as_u64().unwrap();
+    simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
+    simulation.run_for(SECOND / 2);
+    for first_id in [100_000, 101_000] {
+        insert_issues(simulation, first_id..first_id + 500, 1);
+    }
+    insert_issues(simulation, [200_000], 0);
+    let committed_at = simulation.get_time();
+    client.wait_for_answer(simulation);
+    let delay = simulation.get_time() - committed_at;
+    assert!(delay <= DELIVERY_DELAY_MAX, "T2004: an import waits for the load of a further column: {delay:?}");
+    assert!(count_stale_inputs(simulation) > 0);
+    simulation.cluster.remove_disk_limits(engine);
+    simulation.run_until_satisfied(|it| (count_stale_inputs(it) > 0).then(|| "an input is stale".to_owned()));
 }
 
 /// Returns the delivery time after a rewind of one row beside `comment_count` others, on a disk of 200 kB/s.
