@@ -99,6 +99,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Restarting an engine from its disk](engine-restart.md)
 - [A restart of all engines](restart-of-all-engines.md)
 - [A restart is not a removal](rolling-restarts.md)
+- [A backlog that did not drain](poll-budgets.md)
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
 - [Opening tabs: what bounds it, and the order of fetches](opening-tabs.md)

@@ -16,3 +16,17 @@ A terminated engine left the placement at once. Third engines loaded its partiti
 | A drain without a successor | It ends at once | It lasted at least 20 s, and moved nothing |
 
 A drain lasts at least 0.5 s, since a node that missed its announcement would wait only 5 s for the engine. It lasts at most 160 s, below the 180 s of the files in `deploy`.
+
+## Measurements
+
+Single runs on four cores of a busy machine, with `--history-scale 0`. No result was wrong. The limit is one promotion per view, and 100 to 200 µs per view that the new process opens.
+
+| Run | Build | Slowest delivery | Engine cores | One engine's drain; until it is ready |
+| --- | --- | ---: | ---: | --- |
+| `--scale 0.08 --engines 4`, each engine replaced with an empty disk | Before | 401 ms | 1.42 | 13 s for both, on average. It is then ready without its standbys |
+| | After, two runs | 276, 224 ms | 1.04, 1.13 | Under 1 s; 14 to 17 s |
+| `upgrade` at scale 0.04 from `540a432`, engines before gateways | After | 414 ms; one tab was disconnected | | |
+| `--scale 0.01 --engines 4`: SIGTERM to two; three; all engines at once | After | 171; 68; 1,589 ms | | 3; 3.5; 0.3 s |
+
+Of those 14 s, 3 load the rows, 8 open the standbys, and 3 are the wait for their growth to end. A gateway of `540a432` still removes a draining engine, so the guide now upgrades gateways first.
+The run at full size was not repeated.
