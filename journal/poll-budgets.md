@@ -24,10 +24,13 @@ In 108 polls the engine could apply 111,000 changes, and received 116,000 parts.
 A poll's budget is 32 changes per waiting input and 32 rows per waiting plan, between one and eight times the previous one. Long work keeps its share of it.
 The list of lagging plans is built once per poll instead of twice, without a byte count that only a test read. These changes were not timed one by one.
 
-| On a busy machine | Before, two runs | After |
+| On a busy machine | Before, two runs | After, two runs |
 | --- | --- | --- |
-| Slowest delivery after the rewind | Growing until the load ended: 46 and 33 s | 1.4 s |
-| Current again after the crash | 36 and 23 s, each after the load | 31 s, after the load |
+| Slowest delivery after the rewind | Growing until the load ended: 46 and 33 s | 1.4 and 5.1 s |
+| Current again after the crash | 36 and 23 s, each after the load | 31 and 45 s, each after the load |
+
+The loads ended 30, 15, 25 and 40 s after the crash, and the engines catch up only then, so the last row compares nothing. In the last run, of `f4c6aaad`, the other three cores were starved:
+acknowledgements took 2 s, and 605 tabs reconnected during the surge. It was not repeated on an idle machine.
 
 **Cost.** With over 128 waiting plans, a poll can take a few tens of milliseconds.
 
@@ -42,5 +45,5 @@ New views that open on the survivors during the restart also make them serve the
 
 ## Not adopted
 
-[This patch](../experiments/batched-polls.patch) reads all of a backlog before the plans run (`INGEST`), and gives a backlog of fetches a time slice in which records accumulate (`FETCH_MS`), so that more
+[This patch](../experiments/batched-polls.patch) of `7a7e6756` reads all of a backlog before the plans run (`INGEST`), and gives a backlog of fetches a time slice in which records accumulate (`FETCH_MS`), so that more
 records are combined. Runs at a load average of 50 to 120 showed no gain, and were too noisy to show a small one. [An earlier attempt](admission.md) to give the log priority lost.

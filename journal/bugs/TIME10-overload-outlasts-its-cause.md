@@ -13,7 +13,7 @@ A scaled-down run showed a larger cause: the rewind's index builds ([TIME5](TIME
 **Fix.** That of TIME5, and [standby partitions](../standby-partitions.md). Queued inputs count as overdue work, and the views that will return to an engine get their standbys first.
 
 The rewind then still left the engines behind for good, since [its backlog did not drain](../poll-budgets.md). A poll's budget now grows with the inputs and plans that wait, which
-`drain_the_backlog_of_a_rewind_although_more_than_a_slice_arrives_per_poll` tests. The figures below precede that fix. After it, the crash still took 31 s in a scaled-down run.
+`drain_the_backlog_of_a_rewind_although_more_than_a_slice_arrives_per_poll` tests. The figures below precede that fix. After it, the crash still took 31 and 45 s in scaled-down runs.
 
 **Remaining.** The cluster recovers, but needed 14.6 and 16.4 s instead of 10. Only 28% of the views had a standby before the faults, so the others were rebuilt, as in
 [C5](C5-takeover-delays-healthy-engines.md), whose expected failure `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` shows their wait for the disk.
