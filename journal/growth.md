@@ -48,3 +48,8 @@ A debug build with the memory fixes of engines and gateways, but not that of the
 | Views | A tab that resumes on another gateway never returns to its partition's home. Views were constant until the first reconnect, and each one added about 4% | [Fixed](bugs/U44-tabs-stay-away-from-home.md) after these runs |
 
 The full-size runs were shorter than these periods. Their causes are inferred from these runs, and not measured there.
+
+## The log servers' resident memory
+
+A later run had only three log servers and a primary, with a retention of 20 s so that it covers 84 periods. For 28 minutes it overwrote 2 MB/s of 90 MB of rows in one stream. Sampled every 30 s, each
+server had 35 to 86 MiB allocated and 156 to 270 MiB resident: on average 205 in the first half, and 217 in the second. It had no readers and no faults, so it does not show a plateau for the second run above.

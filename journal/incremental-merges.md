@@ -48,6 +48,22 @@ overwritten as fast as commits are admitted. An engine checks the sums of the ro
 
 The waits are those for the retention: the disks hold 5 s of changes only up to about those rates.
 
+A rolling upgrade from `540a432`, a rollback, a second upgrade and `finalize-upgrade` ran under overwrites of 10 MB/s with rows of 30% of the disks. No commit waited over 0.3 s, no file had
+format 5 before the finalization, and the sums were right.
+
+With ample space: 300,000 rows of 500 bytes in one stream, then 600 commits of 1,000 overwrites at 25 per second, and a restart of the primary, which loads the stream.
+Nine alternating pairs on three cores and a disk that other builds kept busy, at load averages of 55 to 126. Medians and ranges:
+
+| | Before | After |
+| --- | --- | --- |
+| Bytes that compaction writes per server | 670 MB | 670 MB |
+| CPU time of the three servers for the overwrites | 15.3 s (13.5 to 19.9) | 17.6 s (15.0 to 19.1) |
+| Commit latency, median | 16 ms | 18 ms |
+| Commit latency, 99th percentile | 41 ms (32 to 143) | 79 ms (38 to 131) |
+| CPU time of the servers for the load | 0.29 s | 0.25 s |
+
+The ranges overlap, but the 99th percentile was higher in seven pairs. Files are now removed while a merge still writes, which may delay the journal's fsync. That was not traced, and needs an idle machine.
+
 ## What failed
 
 - The first version looked for the finished snapshot only among staged segments, which the manifests had adopted. Every answer was right, so the fault
@@ -64,3 +80,4 @@ The waits are those for the retention: the disks hold 5 s of changes only up to 
 - Each start reads the streams that were loaded and never rewritten once more.
 - A merge rewrites all rows of its stream to free its garbage. So the rate of overwrites that the log can take falls with the space beyond the rows.
 - A load keeps the files that it started with. If a merge then fills the disk, the load is aborted and repeated.
+- A copy sends one file at a time, and the next once the peer has written it. With the simulation's smallest files and slowest disks, a rebuild of 626 kB so took 25 s in one seed, above its limit of 20 s.
