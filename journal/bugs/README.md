@@ -556,9 +556,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TOOL24 | fixed | [the demo's list is cut off, and does not mark old rows](TOOL24-demo-list-is-cut-off.md) |
 | TOOL25 | fixed | [the cost of a query counted each file once per index](TOOL25-disk-cost-counts-files-repeatedly.md) |
 | T1 | fixed | [a resent pipeline applied a transaction after a later one](T1-resent-rejection-commits-late.md) |
-| T2 | **open** | [several large, busy views stall their connection](T2-unaligned-gaps-stall-a-connection.md) |
+| T2 | **partly fixed** | [several large, busy views stall their connection](T2-unaligned-gaps-stall-a-connection.md) |
 | T3 | fixed | [a drain omitted an event stream without a first result](T3-drain-of-starting-event-stream.md) |
-| T4 | **open** | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
+| T4 | fixed | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
 | T5 | fixed | [a voter that stopped just after another fell silent could not restart](T5-clean-stop-names-a-silent-witness.md) |
 | T6 | fixed | [a gateway that stops as soon as its replacement is ready moves no tab](T6-drain-misses-a-new-gateway.md) |
 | T7 | fixed | [keys never expired between frequent failovers](T7-keys-never-expire.md) |

@@ -8,6 +8,12 @@ cause. With deltas of 400 kB, they took 0.2 s.
 **Cause.** `Gateways::add_change` withholds, merges and paces a delta only if it alone exceeds `slice_bytes_max`. Smaller ones bypass the send window, and queue in the
 socket in front of all other events.
 
-**State.** Open. No fix has been attempted.
+**Fix.** Deltas above 2 KiB bypass the window only within an allowance of unacknowledged bytes: the window's size, and at least 128 KiB. A `Ping` per 32 KiB acknowledges
+them. Beyond it, a delta is withheld like a large one. The allowance is separate from the window, so results neither delay such deltas nor starve behind them.
 
-**Test.** The expected failure `deliver_in_time_beside_medium_deltas_that_exceed_the_link` in `crates/simulation`.
+**Result.** In the simulation, the fourth tenant's slowest commit takes 0.3 to 0.4 s beside deltas of 150 to 250 kB.
+
+**Test.** `deliver_in_time_beside_medium_deltas_that_exceed_the_link` in `crates/simulation`.
+
+**Cost.** A burst of over 128 KiB of such deltas takes the round trips of slow start. Beside a large transfer, a delta above the allowance shares the link instead of overtaking.
+Deltas below 2 KiB are still not paced.

@@ -56,6 +56,7 @@ pub use error::{DataflowError, ViewError};
 pub use evaluation::Evaluation;
 pub use fair_queue::{FairQueue, Tenant, Turn};
 pub use immediate_reads::StartRead;
+pub use instance::choose_target_position;
 pub use storage::{IndexEntry, RangeRows, ReadRequest, ReadResponse, StoredIndex, StoredLayout, UnmergedChanges};
 pub use tuple::RowId;
 pub use view::{Lane, Limits, PlanId, ViewEvent, ViewId};

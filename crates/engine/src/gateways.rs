@@ -5,7 +5,8 @@
 //!
 //! All tenants share a link, so a large event is [withheld](crate::withheld) and sent in chunks between the batches of other
 //! views. A view whose large delta finds too much withheld is closed on the link, and the gateway later fetches one difference.
-//! Results and chunks are sent only as fast as the link [delivers](crate::send_window) them.
+//! Results and chunks are sent only as fast as the link [delivers](crate::send_window) them. So are medium deltas, once they
+//! exceed their allowance.
 
 use std::time::Instant;
 
@@ -45,6 +46,9 @@ const CHUNK_TO_WINDOW_RATIO: usize = 8;
 
 /// The ratio of the largest chunk to the smallest.
 const CHUNK_RATIO_MAX: usize = 16;
+
+/// The ratio of the largest chunk to the smallest medium delta. Smaller deltas cost less than withholding their view.
+const MEDIUM_DELTA_RATIO: usize = 128;
 
 /// JSON can be many times larger than the values that `Limits::result_bytes_max` bounds.
 const EVENT_BYTES_MAX: usize = PAYLOAD_BYTES_MAX - (16 << 20);
@@ -383,6 +387,11 @@ impl Gateways {
 
     /// Adds a `Delta` or a `Fetched`, or closes the view on the link if the link cannot carry the event.
     pub fn add_change(&mut self, subscriber: Subscriber, event: ViewEvent) {
+        self.add_change_after(subscriber, event, None);
+    }
+
+    /// As `add_change`. For a `Delta`, `previous_version` is the end of the log's record before the delta's.
+    pub fn add_change_after(&mut self, subscriber: Subscriber, event: ViewEvent, previous_version: Option<Version>) {
         let Some(link) = self.links.get_mut(&subscriber.link) else { return };
         if let ViewEvent::Fetched { view, request_id, .. } = &event
             && link.views.get_mut(view).and_then(|link_view| link_view.remove_request(*request_id)).is_none()
@@ -399,12 +408,19 @@ impl Gateways {
         }
         // The fetch of a large result does not wait for the window, but its difference can have any size.
         let exceeds_window = is_result && link.is_window_full() && event_bytes > self.slice_bytes_max / CHUNK_RATIO_MAX;
-        if !is_large && !exceeds_window && !link.withheld.is_view_withheld(subscriber.view) {
+        let is_medium_delta = !is_result && event_bytes > self.slice_bytes_max / MEDIUM_DELTA_RATIO;
+        let is_withheld = link.withheld.is_view_withheld(subscriber.view);
+        if !is_large
+            && !exceeds_window
+            && !is_withheld
+            && (!is_medium_delta || link.window.try_bypass(event_bytes, link.get_transfer_bytes() > 0))
+        {
             link.windowed_bytes += if is_result { event_bytes } else { 0 };
             return link.add_event(event);
         }
         // Closing a view would discard the sent part of its answer, whose next fetch would start from nothing again.
-        let prefers_refetch = is_large && !link.withheld.is_sending_answer(subscriber.view);
+        let prefers_refetch =
+            (is_large || is_medium_delta && is_withheld) && !link.withheld.is_sending_answer(subscriber.view);
         let withheld_bytes_max = if prefers_refetch {
             // A connection that is ahead of an answer needs the deltas behind it, so only the growth of their backlog counts.
             WITHHELD_BYTES_MAX.min(LARGE_DELTA_WITHHELD_BYTES_MAX + link.withheld.get_answer_backlog_bytes())
@@ -419,6 +435,10 @@ impl Gateways {
                 message: format!("the result has {event_bytes} bytes as JSON; the limit is {EVENT_BYTES_MAX}"),
             },
             ViewEvent::Delta { .. } if is_congested || event_bytes > EVENT_BYTES_MAX => EndCause::Invalidated,
+            ViewEvent::Delta { version, .. } => {
+                link.withhold_event(event);
+                return link.withheld.set_previous_version(subscriber.view, version, previous_version);
+            }
             _ => return link.withhold_event(event),
         };
         if let Some(link_view) = link.views.remove(&subscriber.view) {
@@ -545,6 +565,9 @@ impl Gateways {
             };
             environment.send_message(*id, ViewResponse::Batch(batch).into());
             if link.window.record_sent_bytes(std::mem::take(&mut link.windowed_bytes), now) {
+                environment.send_message(*id, ViewResponse::Ping.into());
+            }
+            if link.window.cover_bypass_bytes(now) {
                 environment.send_message(*id, ViewResponse::Ping.into());
             }
             link.send_availability_report(environment, *id, availability_report);
@@ -777,7 +800,9 @@ mod tests {
 
     #[test]
     fn send_a_large_batch_in_numbered_parts() {
-        let (mut gateways, mut recorder) = (add_deltas([100 << 10; 5]), Recorder::default());
+        let (mut gateways, mut recorder) = (add_deltas([]), Recorder::default());
+        gateways.get_or_insert_link(LINK).window = SendWindow::new(4 << 20);
+        (0..5).for_each(|index| add_delta(&mut gateways, ViewId(index), 100 << 10));
         let last_part = gateways.links.get_mut(&LINK).unwrap().send_parts(&mut recorder, LINK, None, 256 << 10);
         let parts = recorder.messages.into_iter().map(|message| match message {
             Message::ViewResponse(ViewResponse::BatchPart(part)) => part,

@@ -461,9 +461,7 @@ impl EngineReplica {
                     *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
                 }
                 let record = reader.get_record_times().find_record_from(version);
-                let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
-                let sent_bytes =
-                    views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
+                let sent_bytes = views.send_delta(gateways, id, (version, record), previous_checksum, delta);
                 cost_meter.count_delta(id, sent_bytes);
             }
             // A failure below a fork may be that of a discarded version.

@@ -7,7 +7,8 @@
 //! A transfer on an idle link begins with a *probe*, a `Ping` ahead of its bytes, which distinguishes a long round trip from a
 //! low rate. The window is then in *slow start*: it grows independently of the round trip, until a pong shows a queue.
 //!
-//! Small deltas neither wait nor count, so they cannot starve the results. The window decides only when to send.
+//! Deltas *bypass* the window, so they neither wait for results nor starve them. Except for the smallest, they have a
+//! separate allowance of unacknowledged bytes. The window decides only when to send.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -30,15 +31,26 @@ const GROWTH_FACTOR_MAX: f64 = 4.0;
 /// The ratio of the largest window to the smallest.
 const WINDOW_RATIO_MAX: usize = 256;
 
+/// The ratio of the smallest allowance of bypassing deltas to the smallest window.
+const BYPASS_RATIO_MIN: usize = 4;
+
 /// A measurement of this age no longer applies.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Ping {
     sent_at: Instant,
-    /// The bytes between the previous ping and this one. Zero for a probe, and `None` for a keepalive, which measures nothing.
+    /// The bytes between the previous ping and this one. Zero for a probe, and `None` for one that measures nothing.
     covered_bytes: Option<usize>,
     /// The bytes that the link delivers between `sent_at` and the pong.
     unacknowledged_bytes: usize,
+    /// The bypassing deltas that the pong acknowledges.
+    bypass_bytes: usize,
+}
+
+impl Ping {
+    fn new(sent_at: Instant) -> Self {
+        Self { sent_at, covered_bytes: None, unacknowledged_bytes: 0, bypass_bytes: 0 }
+    }
 }
 
 pub(crate) struct SendWindow {
@@ -47,6 +59,9 @@ pub(crate) struct SendWindow {
     unacknowledged_bytes: usize,
     /// The part of `unacknowledged_bytes` that no ping follows. It never fills the window.
     uncovered_bytes: usize,
+    /// The same two counts for the deltas that bypass the window.
+    bypass_bytes: usize,
+    uncovered_bypass_bytes: usize,
     /// The unanswered pings, the oldest first.
     pings: VecDeque<Ping>,
     /// The shortest round trip since the window was last at its minimum.
@@ -63,6 +78,8 @@ impl SendWindow {
             window_bytes_min,
             unacknowledged_bytes: 0,
             uncovered_bytes: 0,
+            bypass_bytes: 0,
+            uncovered_bypass_bytes: 0,
             pings: VecDeque::new(),
             base_round_trip: BASE_ROUND_TRIP_MAX,
             probe_round_trip: Duration::ZERO,
@@ -78,6 +95,29 @@ impl SendWindow {
     /// Returns whether `byte_count` bytes in one message would occupy the link for much longer than the target.
     pub fn is_oversized(&self, byte_count: usize) -> bool {
         byte_count > 2 * self.window_bytes
+    }
+
+    /// Returns whether a delta of `byte_count` bytes may bypass the window, and counts it if so. It may exceed the
+    /// allowance only on a link without other transfers, whose window the longer queue would shrink.
+    pub fn try_bypass(&mut self, byte_count: usize, has_transfers: bool) -> bool {
+        let required_bytes = self.bypass_bytes + if has_transfers { byte_count } else { 0 };
+        let has_room = required_bytes < self.window_bytes.max(BYPASS_RATIO_MIN * self.window_bytes_min);
+        if has_room {
+            self.bypass_bytes += byte_count;
+            self.uncovered_bypass_bytes += byte_count;
+        }
+        has_room
+    }
+
+    /// Returns whether the caller, which has sent all bypassing deltas, must send a `Ping` for them.
+    #[must_use]
+    pub fn cover_bypass_bytes(&mut self, now: Instant) -> bool {
+        let is_ping_due = self.uncovered_bypass_bytes >= self.window_bytes_min;
+        if is_ping_due {
+            let bypass_bytes = std::mem::take(&mut self.uncovered_bypass_bytes);
+            self.pings.push_back(Ping { bypass_bytes, ..Ping::new(now) });
+        }
+        is_ping_due
     }
 
     pub fn expire_measurement(&mut self, now: Instant) {
@@ -97,7 +137,7 @@ impl SendWindow {
             && self.pings.iter().all(|ping| ping.covered_bytes.is_none())
             && self.is_ping_due(byte_count);
         if is_probe_due {
-            self.pings.push_back(Ping { sent_at: now, covered_bytes: Some(0), unacknowledged_bytes: 0 });
+            self.pings.push_back(Ping { covered_bytes: Some(0), ..Ping::new(now) });
         }
         is_probe_due
     }
@@ -110,18 +150,24 @@ impl SendWindow {
         self.uncovered_bytes += byte_count;
         if is_ping_due {
             let covered_bytes = Some(std::mem::take(&mut self.uncovered_bytes));
-            self.pings.push_back(Ping { sent_at: now, covered_bytes, unacknowledged_bytes: self.unacknowledged_bytes });
+            self.pings.push_back(Ping {
+                covered_bytes,
+                unacknowledged_bytes: self.unacknowledged_bytes,
+                ..Ping::new(now)
+            });
         }
         is_ping_due
     }
 
     /// Records a `Ping` that only asks for a sign of life.
     pub fn record_keepalive(&mut self, now: Instant) {
-        self.pings.push_back(Ping { sent_at: now, covered_bytes: None, unacknowledged_bytes: 0 });
+        self.pings.push_back(Ping::new(now));
     }
 
     pub fn handle_pong(&mut self, now: Instant) {
-        let Some(ping @ Ping { covered_bytes: Some(covered_bytes), .. }) = self.pings.pop_front() else { return };
+        let Some(ping) = self.pings.pop_front() else { return };
+        self.bypass_bytes -= ping.bypass_bytes;
+        let Some(covered_bytes) = ping.covered_bytes else { return };
         self.unacknowledged_bytes -= covered_bytes;
         let round_trip = now - ping.sent_at;
         if covered_bytes == 0 {

@@ -10,6 +10,7 @@ use livejoin_dataflow::{Delta, PlanId, ViewError, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::change::Compression;
 use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
+use livejoin_reader::RecordTime;
 use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -310,7 +311,7 @@ impl Views {
         &mut self,
         gateways: &mut Gateways,
         id: ViewId,
-        (version, commit_unix_time_us): (Version, u64),
+        (version, record): (Version, Option<&RecordTime>),
         previous_checksum: u64,
         delta: &Delta,
     ) -> usize {
@@ -323,14 +324,17 @@ impl Views {
             None => state.encode_change_into(delta, compression, |bytes| self.delta_slab.copy_bytes(bytes)),
         };
         state.delta_count += 1;
+        let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
+        let previous_version = record.filter(|record| record.version == version).map(|record| record.previous_version);
         let mut sent_bytes = 0;
         for &(subscriber, _) in view.subscribers.iter().filter(|(_, state)| *state == SubscriberState::ReceivingDeltas)
         {
             sent_bytes += change.body.get_size_bytes();
             let (view, change) = (subscriber.view, change.clone());
-            gateways.add_change(
+            gateways.add_change_after(
                 subscriber,
                 ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change },
+                previous_version,
             );
         }
         let event = RecentEvent::Delta { commit_unix_time_us, previous_checksum, change };

@@ -4,18 +4,28 @@
 //! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too. The
 //! withheld views take turns of about one chunk, so that none waits for a much larger event of another.
 //!
-//! The deltas that wait behind an event are merged where that halves them, so a view's backlog follows the size of its result
+//! The deltas that wait behind an event are merged where that saves a third, so a view's backlog follows the size of its result
 //! and not its rate of changes. The view then has a gap, as after a skip.
+//!
+//! A connection needs a version that is in no gap of its views. So a merge, like a skip, ends at the position that is a multiple
+//! of the highest power of two, and the next gap starts only at the record before the next delta. The view has a result between
+//! the two, as every other view with a merge of that length has, on any engine.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use livejoin_dataflow::choose_target_position;
+use livejoin_progress::Version;
 use livejoin_protocol::change::merge_changes;
 use livejoin_protocol::view::{ResultChange, ViewEvent, ViewId};
 use rustc_hash::FxHashMap;
 
 /// More deltas would take too long to merge.
 const MERGED_BYTES_MAX: usize = 16 << 20;
+/// A smaller delta arrives almost as soon as a gap before it.
+const ANNOUNCED_DELTA_BYTES_MIN: usize = 16 << 10;
+/// The end of an event without chunks starts a merge of at most this multiple of its size.
+const MERGE_WORK_RATIO_MAX: usize = 32;
 
 #[derive(Default)]
 struct ViewQueue {
@@ -31,6 +41,8 @@ struct ViewQueue {
     /// The bytes that the last call of `merge_deltas` left, and those that have been queued since.
     merged_bytes: usize,
     unmerged_bytes: usize,
+    /// By the version of a queued delta, the end of the log's preceding record.
+    previous_versions: BTreeMap<Version, Version>,
 }
 
 impl ViewQueue {
@@ -39,15 +51,11 @@ impl ViewQueue {
         self.events.front().filter(|event| matches!(event, ViewEvent::Fetched { .. }))
     }
 
-    /// Replaces the last deltas by a gap and their merge. The first event stays, since a part of it may have been sent.
+    /// Replaces the last deltas by gaps and their merges. The first event stays, since a part of it may have been sent.
     fn merge_deltas(&mut self, merged_bytes_min: usize) {
         (self.merged_bytes, self.unmerged_bytes) = (self.merged_bytes + self.unmerged_bytes, 0);
         let events = self.events.make_contiguous();
-        let Some(&ViewEvent::Delta { view, version, change: ResultChange { handle, row_count, .. }, .. }) =
-            events.last()
-        else {
-            return;
-        };
+        let Some(&ViewEvent::Delta { version, .. }) = events.last() else { return };
         // An empty result is a guard's denial.
         let is_mergeable = |event: &ViewEvent| match event {
             ViewEvent::Delta { change, .. } => change.row_count > 0,
@@ -61,37 +69,78 @@ impl ViewQueue {
             }
             _ => None,
         };
-        let Some((start, previous)) = events.iter().enumerate().skip(mergeable_start).find_map(find_gap_start) else {
+        let Some((start, mut previous)) = events.iter().enumerate().skip(mergeable_start).find_map(find_gap_start)
+        else {
             return;
         };
-        let deltas = Vec::from_iter(events[start..].iter().filter_map(|event| match event {
-            ViewEvent::Delta { commit_unix_time_us, previous_checksum, change, .. } => {
-                Some((*commit_unix_time_us, *previous_checksum, change))
+        let mut remaining_events = Vec::from(self.events.split_off(start));
+        while let Some(first_version) = remaining_events.iter().find_map(get_delta_version) {
+            let position = choose_target_position(first_version.position..=version.position);
+            let is_included = |event| get_delta_version(event).is_some_and(|version| version.position <= position);
+            let last_index = remaining_events.iter().rposition(is_included).expect("the first delta is included");
+            let events = Vec::from_iter(remaining_events.drain(..=last_index));
+            let end_version = get_delta_version(&events[last_index]).expect("only a delta is included");
+            self.append_merge(events, previous, merged_bytes_min);
+            previous = end_version;
+        }
+    }
+
+    /// Appends `events`, which follow the result at `previous` and end with a delta, or else their merge if that saves a third.
+    fn append_merge(&mut self, events: Vec<ViewEvent>, previous: Version, merged_bytes_min: usize) {
+        let deltas = Vec::from_iter(events.iter().filter_map(|event| match event {
+            ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change } => {
+                Some(((*view, *version), (*commit_unix_time_us, *previous_checksum), change))
             }
             _ => None,
         }));
         let changes = deltas.iter().map(|(_, _, change)| *change);
         let expanded_bytes: usize = changes.clone().map(|change| change.body.get_expanded_bytes()).sum();
         if deltas.len() < 2 || !(merged_bytes_min..=MERGED_BYTES_MAX).contains(&expanded_bytes) {
-            return;
+            return self.events.extend(events);
         }
         let body = merge_changes(changes).expect("the engine has encoded the changes");
-        let (commit_unix_time_us, previous_checksum, _) = deltas[0];
+        let ((_, first_version), (commit_unix_time_us, previous_checksum), _) = deltas[0];
+        let ((view, version), _, &ResultChange { handle, row_count, .. }) = deltas[deltas.len() - 1];
+        let previous = match events[0] {
+            ViewEvent::Skipped { previous: gap_start, .. } => gap_start.max(previous),
+            _ => self.previous_versions.get(&first_version).map_or(previous, |gap_start| previous.max(*gap_start)),
+        };
         let change = ResultChange { handle, row_count, body };
         let merged_events = [
             ViewEvent::Skipped { view, previous, version },
             ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change },
         ];
-        let [old_bytes, new_bytes] = [&events[start..], &merged_events]
-            .map(|events| events.iter().map(ViewEvent::get_size_bytes).sum::<usize>());
-        if new_bytes <= old_bytes / 2 {
-            self.events.truncate(start);
-            self.events.extend(merged_events);
-            self.size_bytes -= old_bytes - new_bytes;
-            self.added_bytes = self.added_bytes.saturating_sub(old_bytes - new_bytes);
-            self.merged_bytes = new_bytes;
+        let [old_bytes, new_bytes] =
+            [&events[..], &merged_events].map(|events| events.iter().map(ViewEvent::get_size_bytes).sum::<usize>());
+        if new_bytes > old_bytes / 3 * 2 {
+            return self.events.extend(events);
+        }
+        self.previous_versions.extract_if(first_version..=version, |_, _| true).for_each(drop);
+        self.events.extend(merged_events);
+        self.size_bytes -= old_bytes - new_bytes;
+        self.added_bytes = self.added_bytes.saturating_sub(old_bytes - new_bytes);
+        self.merged_bytes = self.merged_bytes.saturating_sub(old_bytes - new_bytes);
+    }
+
+    /// Follows the delta at `sent_version`. If the next one is not small, a gap without any version precedes it, whose start
+    /// tells the gateway how long the sent result is valid.
+    fn announce_next_delta(&mut self, sent_version: Version) {
+        self.previous_versions.remove(&sent_version);
+        if let Some(event @ &ViewEvent::Delta { view, version, .. }) = self.events.front()
+            && event.get_size_bytes() > ANNOUNCED_DELTA_BYTES_MIN
+            && let Some(&previous) = self.previous_versions.get(&version)
+            && sent_version < previous
+            && sent_version.timeline == version.timeline
+        {
+            let gap = ViewEvent::Skipped { view, previous, version };
+            self.size_bytes += gap.get_size_bytes();
+            self.events.push_front(gap);
         }
     }
+}
+
+fn get_delta_version(event: &ViewEvent) -> Option<Version> {
+    if let ViewEvent::Delta { version, .. } = event { Some(*version) } else { None }
 }
 
 #[derive(Default)]
@@ -157,6 +206,12 @@ impl WithheldEvents {
         })
     }
 
+    /// Follows `push_event` of the delta at `version`.
+    pub fn set_previous_version(&mut self, view: ViewId, version: Version, previous_version: Option<Version>) {
+        let queue = self.queues.get_mut(&view).expect("the view is withheld");
+        queue.previous_versions.extend(previous_version.map(|previous| (version, previous)));
+    }
+
     /// Drops the events of a view that has ended.
     pub fn remove_view(&mut self, view: ViewId) {
         if let Some(queue) = self.queues.remove(&view) {
@@ -183,9 +238,10 @@ impl WithheldEvents {
         let view = *self.turns.front()?;
         let queue = self.queues.get_mut(&view).expect("a view with a turn has a queue");
         self.size_bytes -= queue.size_bytes;
-        let is_last_chunk =
-            queue.sent_chunk_bytes > 0 && queue.events[0].get_size_bytes() <= chunk_bytes_max + size_of::<ViewEvent>();
-        if is_last_chunk {
+        let first_bytes = queue.events[0].get_size_bytes();
+        // The next event is about to start, after which it cannot be merged.
+        let is_last_chunk = first_bytes <= chunk_bytes_max + size_of::<ViewEvent>();
+        if is_last_chunk && (queue.sent_chunk_bytes > 0 || queue.size_bytes <= first_bytes * MERGE_WORK_RATIO_MAX) {
             queue.merge_deltas(self.merged_bytes_min);
             queue.merged_bytes = 0;
         }
@@ -206,7 +262,9 @@ impl WithheldEvents {
                 }
                 queue.added_bytes = 0;
                 queue.sent_chunk_bytes = 0;
-                queue.events.pop_front()?
+                let event = queue.events.pop_front()?;
+                get_delta_version(&event).into_iter().for_each(|it| queue.announce_next_delta(it));
+                event
             }
         };
         self.size_bytes += queue.size_bytes;

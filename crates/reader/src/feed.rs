@@ -289,7 +289,7 @@ impl LogReader {
     fn apply_record(&mut self, record: FilteredRecord, now: Instant) -> Result<(), ProgressError> {
         let FilteredRecord { index, previous_version, version, unix_time_us, body } = record;
         self.inputs.tracker.advance_to(previous_version)?;
-        self.record_times.add_record(RecordTime { version, unix_time_us, received_at: now });
+        self.record_times.add_record(RecordTime { version, previous_version, unix_time_us, received_at: now });
         let state = self.state.as_mut().expect("the feed is open");
         // The hash is known only at the end of the range; loads that start at this record do not use it.
         state.apply_record(RecordPoint { index, version, hash: 0 }, &body);

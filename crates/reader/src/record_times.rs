@@ -1,4 +1,4 @@
-//! When recent records were sealed and received. No result and no frontier depends on these times.
+//! When recent records were sealed and received. No result and no frontier depends on the times.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -11,6 +11,8 @@ const RECORD_COUNT_MAX: usize = 16_384;
 #[derive(Clone, Copy, Debug)]
 pub struct RecordTime {
     pub version: Version,
+    /// The end of the log's preceding record.
+    pub previous_version: Version,
     /// The writer's wall clock when it sealed the record.
     pub unix_time_us: u64,
     pub received_at: Instant,

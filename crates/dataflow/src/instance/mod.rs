@@ -21,6 +21,7 @@ use livejoin_progress::{Frontiers, Version};
 use self::commit_steps::{report_emptied_views, select_next_commit};
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
+pub use self::skip::choose_target_position;
 use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts, start_rebuild_batch};
 use self::standby::CatchUp;
 use self::usage::Usage;

@@ -81,7 +81,7 @@ impl CostModel {
 }
 
 /// Returns the element of `positions` that is a multiple of the highest power of two.
-fn choose_target_position(positions: RangeInclusive<u64>) -> u64 {
+pub fn choose_target_position(positions: RangeInclusive<u64>) -> u64 {
     let (first, last) = positions.into_inner();
     match (first.saturating_sub(1) ^ last).checked_ilog2() {
         Some(highest_differing_bit) => last >> highest_differing_bit << highest_differing_bit,

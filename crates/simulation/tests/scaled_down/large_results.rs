@@ -136,7 +136,6 @@ fn measure_small_view_beside_deltas(delta_bytes: usize, own_view_count: i64) -> 
 }
 
 #[test]
-#[should_panic(expected = "T2: the gaps of several large views leave their connection no common version")]
 fn deliver_in_time_to_a_connection_with_several_busy_large_views() {
     let [single_view_delay, delay] = [1, 3].map(|view_count| measure_small_view_beside_deltas(300_000, view_count));
     assert!(single_view_delay <= 2 * SECOND, "{single_view_delay:?}");
@@ -147,10 +146,24 @@ fn deliver_in_time_to_a_connection_with_several_busy_large_views() {
 }
 
 #[test]
-#[should_panic(expected = "T4: deltas below 256 KiB bypass the send window, and delay other tenants")]
 fn deliver_in_time_beside_medium_deltas_that_exceed_the_link() {
     let [large_delta_delay, delay] =
         [300_000, 220_000].map(|delta_bytes| measure_small_view_beside_deltas(delta_bytes, 0));
     assert!(large_delta_delay <= 2 * SECOND, "{large_delta_delay:?}");
     assert!(delay <= 2 * SECOND, "T4: deltas below 256 KiB bypass the send window, and delay other tenants: {delay:?}");
+}
+
+#[test]
+fn deliver_in_time_to_a_connection_with_several_busy_views_of_medium_deltas() {
+    for delta_bytes in [150_000, 200_000] {
+        let delay = measure_small_view_beside_deltas(delta_bytes, 3);
+        assert!(delay <= 2 * SECOND, "{delay:?} with deltas of {delta_bytes} bytes");
+    }
+}
+
+#[test]
+#[should_panic(expected = "T2: the wait for a common version overflows the buffer of a view")]
+fn deliver_in_time_to_a_connection_whose_busy_views_fill_their_buffers() {
+    let delay = measure_small_view_beside_deltas(220_000, 3);
+    assert!(delay <= 2 * SECOND, "T2: the wait for a common version overflows the buffer of a view: {delay:?}");
 }
