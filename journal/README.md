@@ -103,6 +103,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Explicit states for fetches, views and links](explicit-states.md)
 - [Admission and the memory pool](admission.md)
 - [Opening tabs: what bounds it, and the order of fetches](opening-tabs.md)
+- [Overdue fetches: asking the other replica too](hedged-fetches.md)
 - [Admitting work by memory that is known only while it runs](memory-admission.md)
 - [One mechanism for resumes](resumes-with-as-of.md)
 - [Large bodies beside small deltas](large-bodies.md)

@@ -633,6 +633,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T704 | **partly fixed** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
 | T705 | fixed | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
 | T601 | **partly fixed** | [a burst of one tenant's large views was cancelled as a whole, at each retry](T601-burst-is-cancelled-as-a-whole.md) |
+| T1701 | fixed | [resumes waited without a bound for an engine whose disk writes hung](T1701-resumes-wait-for-a-hung-disk.md) |
+| T1702 | fixed | [one engine's full disk stalled a deployed query for 60 s](T1702-new-table-waits-for-a-full-disk.md) |
+| T1703 | fixed | [a query that read a further column waited for one engine's stuck reload](T1703-further-column-waits-for-a-reload.md) |
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
 | T603 and T604 | **partly fixed** | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |
 | T801 | fixed | [the fix of PG11 made healthy tabs `stale`](T801-large-catalog-is-stale.md) |

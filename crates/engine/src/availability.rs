@@ -18,10 +18,6 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 const DELAYED_STALL_MIN: Duration = Duration::from_millis(100);
 const UNAVAILABLE_STALL_MIN: Duration = Duration::from_millis(800);
 
-/// For this long after a deploy has added a table, loading it only delays a partition that was available. Every replica
-/// loads it too, so moving the partition's views would gain nothing, and interrupt those of the other tables.
-const NEW_TABLE_PERIOD: Duration = Duration::from_secs(60);
-
 #[derive(Default)]
 pub(crate) struct AvailabilityReporter {
     pub report: AvailabilityReport,
@@ -30,8 +26,9 @@ pub(crate) struct AvailabilityReporter {
     next_update_at: Option<Instant>,
     /// The tables that queries have read so far.
     known_tables: BTreeSet<TableId>,
-    /// The streams of new tables that have yet to load, each with the end of its `NEW_TABLE_PERIOD`.
-    first_loads: BTreeMap<InputId, Instant>,
+    /// The streams of new tables that have yet to load. They only delay a partition that was available: moving its views would
+    /// interrupt those of the other tables. Gateways ask the other replica for the fetches that wait.
+    first_loads: BTreeSet<InputId>,
 }
 
 impl AvailabilityReporter {
@@ -56,20 +53,16 @@ impl AvailabilityReporter {
             for input in inputs.list_streams(partition).filter(|it| !self.known_tables.contains(&it.get_table())) {
                 new_tables.insert(input.get_table());
                 if self.report.partitions.contains_key(&partition) {
-                    self.first_loads.insert(input, now + NEW_TABLE_PERIOD);
+                    self.first_loads.insert(input);
                 }
             }
         }
         self.known_tables.append(&mut new_tables);
-        for (input, _) in self.first_loads.extract_if(.., |input, end| *end <= now || reader.is_input_loaded(*input)) {
-            if let InputId::Stream(stream) = input {
-                changed_partitions.insert(stream.partition);
-            }
-        }
+        self.first_loads.retain(|&input| inputs.is_input_required(input) && !reader.is_input_loaded(input));
         let get_availability = |input| match stalls.get(&input) {
             Some(&availability) => availability,
             None if reader.is_input_loaded(input) => Availability::Current,
-            None if self.first_loads.contains_key(&input) => Availability::Delayed,
+            None if self.first_loads.contains(&input) => Availability::Delayed,
             None => Availability::Unavailable,
         };
 

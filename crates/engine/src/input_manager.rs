@@ -99,8 +99,12 @@ impl InputManager {
 
     /// Returns the streams of `partition` that are loaded or will be.
     pub fn list_streams(&self, partition: PartitionId) -> impl Iterator<Item = InputId> {
-        let streams = self.ownership.list_streams(partition);
-        streams.filter(|input| self.ownership.contains(*input) || self.leases.contains_key(input))
+        self.ownership.list_streams(partition).filter(|input| self.is_input_required(*input))
+    }
+
+    /// Returns whether `input` is owned or leased.
+    pub fn is_input_required(&self, input: InputId) -> bool {
+        self.ownership.contains(input) || self.leases.contains_key(&input)
     }
 
     pub fn take_changed_partitions(&mut self) -> BTreeSet<PartitionId> {

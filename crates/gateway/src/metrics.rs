@@ -35,6 +35,7 @@ pub struct GatewayMetrics {
     pub promotions: Counter,
     pub moved_views: Counter,
     pub shared_views: Counter,
+    pub hedged_fetches: Counter,
     pub engine_failures: Counter,
     pub broken_chains: Counter,
     pub frontier_violations: Counter,
@@ -78,6 +79,7 @@ impl GatewayMetrics {
             promotions, "Standbys that were asked to continue a view";
             moved_views, "Views moved between engines that both have a link";
             shared_views, "Views that were first fetched from the second replica, because the first was saturated";
+            hedged_fetches, "Overdue fetches that were also sent to the other replica";
             engine_failures, "Times that a healthy engine's link closed, went silent or fell behind";
             broken_chains, "Gaps and duplicates detected in the batches and deltas of engines";
             frontier_violations, "Changes received at or below a promised frontier";

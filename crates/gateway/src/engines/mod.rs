@@ -8,6 +8,7 @@
 
 mod cursors;
 mod events;
+mod hedging;
 mod known_log;
 mod links;
 mod moves;
@@ -27,6 +28,7 @@ use serde_json::json;
 use self::cursors::{CursorContext, CursorTable, Failure, ViewReaders, is_result_discarded};
 pub(crate) use self::cursors::{CursorRole, CursorStart, CursorStatus};
 use self::events::handle_event;
+use self::hedging::{Hedging, finish_hedge, hedge_overdue_fetches};
 use self::known_log::KnownLog;
 use self::links::{CloseCause, Health, LinkSet};
 pub(crate) use self::links::{EngineContact, Wait};
@@ -54,6 +56,7 @@ pub(crate) struct Engines {
     cursors: CursorTable,
     moves: Moves,
     sharing: Sharing,
+    hedging: Hedging,
     woken_connections: Vec<ConnectionId>,
     config: GatewayConfig,
     metrics: GatewayMetrics,
@@ -70,6 +73,7 @@ impl Engines {
             cursors: CursorTable::default(),
             moves: Moves::default(),
             sharing: Sharing::default(),
+            hedging: Hedging::default(),
             woken_connections: Vec::new(),
             config,
             metrics,
@@ -128,13 +132,17 @@ impl Engines {
         let now = environment.get_time();
         prefetch_deltas(&self.cursors, &self.views, link, &part.events);
         for event in part.events {
-            let link = &self.links[link_key];
-            if let Some(key) = link.views.find_key(event.get_view()) {
+            let id = event.get_view();
+            let key = self.links[link_key].views.find_key(id).or_else(|| {
+                let key = *self.links[link_key].hedges.get(&id)?;
+                finish_hedge(self, key, &event).then_some(key)
+            });
+            if let Some(key) = key {
                 if matches!(event, ViewEvent::Fetched { .. }) {
                     self.moves.request_review(key);
                 }
                 handle_event(&mut self.get_readers(key), link_key, event, now);
-            } else if let Some(key) = link.standbys.find_key(event.get_view()) {
+            } else if let Some(key) = self.links[link_key].standbys.find_key(id) {
                 self.handle_standby_event(key, link_key, &event, now);
             }
         }
@@ -146,6 +154,9 @@ impl Engines {
             ViewEvent::StandbyOpened { lane, version, .. } => {
                 self.views.open_standby(&mut self.links, key, link, lane, version);
                 self.moves.request_immediate_review(key);
+                if self.views.find_hedge(key).is_some() {
+                    self.hedging.request_review();
+                }
             }
             ViewEvent::Ended { ref cause, .. } => {
                 if *cause == EndCause::Overloaded {
@@ -193,6 +204,9 @@ impl Engines {
         for view in self.links[key].views.list_sorted_keys() {
             leave_failed_engine(self, view, now);
         }
+        while let Some((_, &view)) = self.links[key].hedges.first_key_value() {
+            self.views.close_hedge(&mut self.links, view);
+        }
         for view in self.links[key].standbys.list_sorted_keys() {
             self.views.close_standby(&mut self.links, view, key);
             self.moves.request_retry(view);
@@ -211,12 +225,14 @@ impl Engines {
         }
         move_slow_transfers(environment, self);
         self.moves.handle_tick(now);
+        self.hedging.handle_tick(self.views.get_last_id(), now);
         self.links.finish_tick(environment);
     }
 
     /// Routes views and sends requests.
     /// Returns whether work remains.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> bool {
+        hedge_overdue_fetches(environment, self);
         let mut moves = std::mem::take(&mut self.moves);
         moves.route_views(environment, self);
         self.moves = moves;

@@ -234,6 +234,9 @@ impl Moves {
         } else if must_refetch {
             engines.get_readers(key).reopen_view(None);
             true
+        } else if view.is_shared() && view.has_fetches() && is_source_working && !is_draining {
+            // A promotion would return these fetches to the engine that was slow to answer.
+            return self.request_retry(key);
         } else {
             match view.find_standby(target).map(|standby| standby.state) {
                 state @ (None | Some(StandbyState::Requested)) => {

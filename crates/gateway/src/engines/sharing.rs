@@ -60,7 +60,7 @@ pub(super) fn share_fetches(engines: &mut Engines) {
     }
 }
 
-fn can_take_fetch(links: &LinkSet, key: LinkKey) -> bool {
+pub(super) fn can_take_fetch(links: &LinkSet, key: LinkKey) -> bool {
     let link = &links[key];
     !link.lacks_idle_time
         && link.count_unfinished_requests() < UNFINISHED_REQUEST_COUNT_MAX

@@ -6,6 +6,7 @@ mod expected_failures;
 mod failures;
 mod guards;
 mod harness;
+mod hedging;
 mod isolation;
 mod memory;
 mod random;

@@ -1,5 +1,7 @@
 //! Seeded property tests. `LIVEJOIN_SEED_COUNT` raises the number of seeds.
 
+use std::time::Duration;
+
 use livejoin_cluster::{MemberState, Node};
 use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_protocol::client::ClientMessage;
@@ -152,6 +154,26 @@ fn inject_fault_or_wait(cluster: &mut Cluster, random: &mut StdRng) -> Option<Re
     None
 }
 
+/// Adds engines that follow the log and leave fetches unanswered, for long enough to cause hedges.
+fn inject_fault_or_slow_fetches(cluster: &mut Cluster, random: &mut StdRng) -> Option<ResetReason> {
+    if random.random_ratio(1, 2) {
+        return inject_fault(cluster, random);
+    }
+    let slow_index = random.random_range(0..ENGINE_COUNT);
+    for (index, engine) in cluster.engines.iter_mut().enumerate() {
+        *engine = Default::default();
+        engine.is_cold = index == slow_index && random.random();
+        engine.ignores_resumes = index == slow_index;
+        engine.fetch_durations.insert(random.random_range(0..LIST_COUNT), Duration::from_millis(100));
+    }
+    for _ in 0..random.random_range(5..15) {
+        perform_client_action(cluster, random);
+        commit_edits(cluster, random, LIST_COUNT);
+        cluster.run_for_ms(random.random_range(50..150));
+    }
+    None
+}
+
 type FaultInjector = fn(&mut Cluster, &mut StdRng) -> Option<ResetReason>;
 
 fn run_schedule(seed: u64, config: GatewayConfig, inject_fault: FaultInjector) -> Vec<Vec<String>> {
@@ -235,6 +257,11 @@ fn keep_every_result_exact_under_random_suspensions() {
         let transcripts = run_schedule(seed, GatewayConfig::default(), inject_fault_or_wait);
         assert!(transcripts.iter().flatten().any(|message| message.starts_with(r#"{"type":"suspended""#)));
     });
+}
+
+#[test]
+fn keep_every_result_exact_under_random_hedges() {
+    run_seeds(|seed| drop(run_schedule(seed, GatewayConfig::default(), inject_fault_or_slow_fetches)));
 }
 
 #[test]

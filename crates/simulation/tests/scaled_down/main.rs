@@ -12,6 +12,7 @@ mod memory_pool;
 mod resume_delays;
 mod resume_resets;
 mod saturation;
+mod slow_replica;
 
 use std::time::Duration;
 

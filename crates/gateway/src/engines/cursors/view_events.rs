@@ -130,6 +130,27 @@ impl ViewReaders<'_> {
 
     /// Closes the view on its link, and has its cursors fetch again wherever the view is routed next.
     pub fn reopen_view(&mut self, forced_reset: Option<ResetReason>) {
+        let detached_cursors = self.detach_cursors(None);
+        for id in self.list_cursors() {
+            let start = &mut self.table.cursors[id].start;
+            if start.is_active && start.resume.is_some() {
+                start.forced_reset = start.forced_reset.or(forced_reset);
+            }
+        }
+        self.context.views.close_view(self.context.links, self.key);
+        detached_cursors.into_iter().for_each(|id| self.table.resume_cursor(&mut self.context, id));
+    }
+
+    /// Closes the view on its link, and continues it on that of its hedge. The cursors of other fetches fetch again there.
+    pub fn continue_on_hedge(&mut self) {
+        let request_id = self.context.views.find_hedge(self.key).map(|hedge| hedge.request_id);
+        let detached_cursors = self.detach_cursors(request_id);
+        self.context.views.replace_opening_with_hedge(self.context.links, self.key);
+        detached_cursors.into_iter().for_each(|id| self.table.resume_cursor(&mut self.context, id));
+    }
+
+    /// Detaches and returns the cursors that depend on the view's opening, except those of the fetch `kept_request_id`.
+    fn detach_cursors(&mut self, kept_request_id: Option<u64>) -> Vec<CursorId> {
         let mut detached_cursors = Vec::new();
         for id in self.list_cursors() {
             let cursor = &self.table[id];
@@ -138,16 +159,14 @@ impl ViewReaders<'_> {
                 || cursor.is_active_guard()
             {
                 self.context.woken_connections.push(cursor.connection);
-                self.table.detach_cursor(&mut self.context, id);
-                detached_cursors.push(id);
-            }
-            let start = &mut self.table.cursors[id].start;
-            if start.is_active && start.resume.is_some() {
-                start.forced_reset = start.forced_reset.or(forced_reset);
+                if !matches!(cursor.state, CursorState::Fetching { request_id } if Some(request_id) == kept_request_id)
+                {
+                    self.table.detach_cursor(&mut self.context, id);
+                    detached_cursors.push(id);
+                }
             }
         }
-        self.context.views.close_view(self.context.links, self.key);
-        detached_cursors.into_iter().for_each(|id| self.table.resume_cursor(&mut self.context, id));
+        detached_cursors
     }
 
     /// Ends at `version` the active subscriptions that the view guards.

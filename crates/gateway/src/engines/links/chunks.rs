@@ -65,6 +65,10 @@ impl ChunkBuffers {
         })
     }
 
+    pub fn has_view(&self, view: ViewId) -> bool {
+        self.0.contains_key(&view)
+    }
+
     pub fn remove_view(&mut self, view: ViewId) {
         self.0.remove(&view);
     }

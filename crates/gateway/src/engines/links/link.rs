@@ -1,5 +1,6 @@
 //! A link to one engine.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkHealth, LinkId, LinkKind};
@@ -26,6 +27,8 @@ pub struct EngineLink {
     pub views: OpenViews,
     pub standbys: LinkStandbys,
     pub fetches: FetchQueue,
+    /// The unanswered [hedges](crate::engines::hedging) that were sent on this link.
+    pub hedges: BTreeMap<ViewId, ViewKey>,
     pub progress: EngineProgress,
     /// As in the newest batch.
     pub lacks_idle_time: bool,
@@ -54,6 +57,7 @@ impl EngineLink {
             views: OpenViews::default(),
             standbys: LinkStandbys::default(),
             fetches: FetchQueue::default(),
+            hedges: BTreeMap::new(),
             progress: EngineProgress::new(now),
             lacks_idle_time: false,
             address: address.clone(),
@@ -91,9 +95,16 @@ impl EngineLink {
         self.has_context() && !self.refuses_standbys
     }
 
-    /// Returns the number of its fetches, promotions and large transfers that are unfinished.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// Returns the number of its fetches, hedges, promotions and large transfers that are unfinished.
     pub fn count_unfinished_requests(&self) -> usize {
-        self.fetches.get_queued_count() + self.fetches.get_sent_count() + self.views.get_withheld_count()
+        self.fetches.get_queued_count()
+            + self.fetches.get_sent_count()
+            + self.hedges.len()
+            + self.views.get_withheld_count()
     }
 
     pub(super) fn get_last_use_time(&self) -> Instant {
@@ -148,7 +159,7 @@ impl EngineLink {
     }
 
     pub(super) fn is_unused(&self) -> bool {
-        self.views.get_count() == 0 && self.standbys.get_count() == 0
+        self.views.get_count() == 0 && self.standbys.get_count() == 0 && self.hedges.is_empty()
     }
 
     pub(super) fn exclude_own_pause(&mut self, now: Instant) {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::{ViewId, ViewRequest};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::chunks::{ChunkBuffers, TransferProgress};
 use crate::engines::ViewKey;
@@ -34,6 +34,8 @@ pub struct OpenViews {
     chunks: ChunkBuffers,
     /// The views that were closed since the last requests.
     closed_views: Vec<ViewId>,
+    /// The views that were abandoned since the last requests.
+    abandoned_views: FxHashSet<ViewId>,
     /// The view and the request id of each sent fetch that has lost its cursors since the last requests.
     cancelled_fetches: Vec<(ViewId, u64)>,
 }
@@ -64,6 +66,12 @@ impl OpenViews {
         self.closed_views.extend(needs_request.then_some(id));
     }
 
+    /// Ignores the view's further events, but leaves it open on the engine.
+    pub fn abandon_view(&mut self, id: ViewId) {
+        self.remove_view(id, false);
+        self.abandoned_views.insert(id);
+    }
+
     pub fn cancel_fetch(&mut self, id: ViewId, request_id: u64) {
         self.cancelled_fetches.push((id, request_id));
     }
@@ -78,6 +86,10 @@ impl OpenViews {
 
     pub fn find_withheld_view(&self, id: ViewId) -> Option<&WithheldView> {
         self.withheld_views.get(&id)
+    }
+
+    pub fn has_transfer(&self, id: ViewId) -> bool {
+        self.withheld_views.contains_key(&id) || self.chunks.has_view(id)
     }
 
     pub(super) fn has_withheld_views(&self) -> bool {
@@ -114,7 +126,8 @@ impl OpenViews {
         if !self.closed_views.is_empty() {
             send_request(ViewRequest::Close(std::mem::take(&mut self.closed_views)));
         }
-        self.cancelled_fetches.retain(|(view, _)| self.keys.contains_key(view));
+        let abandoned_views = std::mem::take(&mut self.abandoned_views);
+        self.cancelled_fetches.retain(|(view, _)| self.keys.contains_key(view) || abandoned_views.contains(view));
         if !self.cancelled_fetches.is_empty() {
             send_request(ViewRequest::Cancel(std::mem::take(&mut self.cancelled_fetches)));
         }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{Fetch, ViewRequest};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::engines::ViewKey;
 
@@ -118,8 +118,10 @@ pub struct FetchQueue {
     queued_ids: BTreeSet<u64>,
     /// The time at which each fetch in flight was sent.
     sent_times: BTreeMap<u64, Instant>,
-    /// The unanswered fetches that no longer count as in flight. Never iterated.
-    expired_ids: FxHashSet<u64>,
+    /// The unanswered fetches that no longer count as in flight.
+    expired_ids: BTreeMap<u64, ViewKey>,
+    /// The request id at which `list_next_sent` continues.
+    next_listed_id: u64,
 }
 
 impl FetchQueue {
@@ -129,6 +131,26 @@ impl FetchQueue {
 
     pub fn get_sent_count(&self) -> usize {
         self.sent_times.len()
+    }
+
+    pub fn get_expired_count(&self) -> usize {
+        self.expired_ids.len()
+    }
+
+    pub fn get_unanswered_count(&self) -> usize {
+        self.fetches.len() + self.expired_ids.len()
+    }
+
+    /// Returns up to `count_max` sent fetches with request ids through `id_max`. Successive calls cycle through all of them.
+    pub fn list_next_sent(&mut self, id_max: u64, count_max: usize) -> Vec<(u64, ViewKey)> {
+        let ids = self.next_listed_id.min(id_max)..=id_max;
+        let in_flight = self.sent_times.range(ids.clone()).map(|(id, _)| (*id, self.fetches[id].view));
+        let expired = self.expired_ids.range(ids).map(|(id, view)| (*id, *view));
+        let mut fetches = Vec::from_iter(in_flight.take(count_max + 1).chain(expired.take(count_max + 1)));
+        fetches.sort_unstable();
+        self.next_listed_id = fetches.get(count_max).map_or(0, |(id, _)| *id);
+        fetches.truncate(count_max);
+        fetches
     }
 
     /// Yields the views of the fetches that are not sent, the newest first.
@@ -179,11 +201,10 @@ impl FetchQueue {
         let expired = self.sent_times.iter().filter(|(_, sent_at)| **sent_at + ADMISSION_TIMEOUT <= now);
         let request_ids: Vec<u64> = expired.map(|(request_id, _)| *request_id).collect();
         for request_id in request_ids {
-            if self.expired_ids.len() < EXPIRED_COUNT_MAX
-                || !is_awaiting_turn(request_id, self.fetches[&request_id].view)
-            {
+            let view = self.fetches[&request_id].view;
+            if self.expired_ids.len() < EXPIRED_COUNT_MAX || !is_awaiting_turn(request_id, view) {
                 self.remove_fetch(request_id);
-                self.expired_ids.insert(request_id);
+                self.expired_ids.insert(request_id, view);
             }
         }
     }

@@ -31,6 +31,8 @@ pub struct LinkStandbys {
     promotions: BTreeMap<ViewId, Promotion>,
     /// The standbys of the views that were closed since the last tick.
     unused_ids: Vec<ViewId>,
+    /// By unanswered standby: the abandoned view whose state it will share.
+    abandoned_ids: FxHashMap<ViewId, ViewId>,
 }
 
 impl LinkStandbys {
@@ -63,8 +65,14 @@ impl LinkStandbys {
         Some((id, self.keys[&id]))
     }
 
+    /// Closes `abandoned_id` at the tick after the standby `id` has been opened or removed.
+    pub fn close_with_answer(&mut self, id: ViewId, abandoned_id: ViewId) {
+        self.abandoned_ids.insert(id, abandoned_id);
+    }
+
     pub fn finish_fetch(&mut self, id: ViewId) {
         self.sent_times.remove(&id);
+        self.unused_ids.extend(self.abandoned_ids.remove(&id));
     }
 
     pub(super) fn expire_fetches(&mut self, now: Instant) {

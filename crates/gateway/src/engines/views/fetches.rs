@@ -77,6 +77,10 @@ impl ViewFetches {
         self.0.iter().any(PendingFetch::is_sent)
     }
 
+    pub fn has_detached_result(&self) -> bool {
+        self.0.iter().any(|fetch| fetch.detached.is_some())
+    }
+
     /// Returns the request id of the cursor's fetch, which is `new_request_id` unless an existing fetch can serve it.
     pub fn add_cursor(&mut self, cursor: CursorId, request: FetchRequest, new_request_id: u64) -> u64 {
         let Some(fetch) = self.0.iter_mut().find(|fetch| fetch.can_serve(&request)) else {

@@ -3,10 +3,11 @@
 mod deltas;
 mod fetches;
 mod gaps;
+mod hedges;
 mod opening;
 mod standbys;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ use self::deltas::DeltaBuffer;
 pub use self::fetches::{DetachedResult, FetchRequest};
 use self::fetches::{PendingFetch, ViewFetches};
 pub use self::gaps::Gap;
+use self::hedges::Hedge;
+pub use self::hedges::HedgeState;
 use self::opening::Opening;
 pub use self::opening::{Answer, Head};
 pub use self::standbys::StandbyState;
@@ -44,7 +47,7 @@ pub struct View {
     has_left_congested_link: bool,
     /// The link whose engine had no memory for its previous opening. The current one avoids it until it has an answer.
     refusing_link: Option<LinkKey>,
-    /// Whether its opening was created by [sharing](super::sharing).
+    /// Whether its opening was created by [sharing](super::sharing) or [hedging](super::hedging), and has not moved since.
     is_shared: bool,
 }
 
@@ -88,6 +91,10 @@ impl View {
 
     pub fn is_shared(&self) -> bool {
         self.is_shared
+    }
+
+    pub fn has_fetches(&self) -> bool {
+        !self.fetches.is_empty()
     }
 
     /// Returns whether no engine works on the view, and it has been neither refused nor shared.
@@ -134,6 +141,7 @@ pub struct ViewTable {
     keys_by_spec: HashMap<ViewSpec, ViewKey>,
     /// Views without an opening that may need one.
     unrouted_views: BTreeSet<ViewKey>,
+    hedges: BTreeMap<ViewKey, Hedge>,
     /// The source of view ids and request ids.
     last_id: u64,
     /// The bytes of all deltas.
@@ -177,6 +185,10 @@ impl ViewTable {
         let mut entries = Vec::from_iter(self.views.iter().map(|(key, view)| (view.get_spec().partition, key)));
         entries.sort_unstable_by_key(|(partition, _)| *partition);
         entries.into_iter().map(|(_, key)| key).collect()
+    }
+
+    pub fn get_last_id(&self) -> u64 {
+        self.last_id
     }
 
     fn allocate_id(&mut self) -> u64 {
@@ -315,6 +327,9 @@ impl ViewTable {
         let fetch = view.fetches.remove_fetch(request_id)?;
         if let Some(link) = view.get_link() {
             links[link].fetches.remove_fetch(request_id);
+        }
+        if self.find_hedge(key).is_some_and(|hedge| hedge.request_id == request_id) {
+            self.close_hedge(links, key);
         }
         Some(fetch)
     }

@@ -57,10 +57,11 @@ impl View {
 
 impl ViewTable {
     /// The view must have no standby on `link`.
-    pub fn request_standby(&mut self, links: &mut LinkSet, key: ViewKey, link: LinkKey) {
+    pub fn request_standby(&mut self, links: &mut LinkSet, key: ViewKey, link: LinkKey) -> ViewId {
         let id = ViewId(self.allocate_id());
         links[link].standbys.queue_standby(id, key);
         self.views[key].replace_standby(links, link, Some(Standby { link, id, state: StandbyState::Requested }));
+        id
     }
 
     /// Handles `ViewEvent::StandbyOpened`.
@@ -114,6 +115,7 @@ impl ViewTable {
             return false;
         }
         self.close_standby(links, key, source);
+        self.close_hedge(links, key);
         let promotion = Promotion { request_id: self.allocate_id(), view: id, version, checksum: head.checksum };
         let opening = self.get_opening_mut(key);
         let state = StandbyState::Open { lane: opening.get_lane(), version };
@@ -121,6 +123,7 @@ impl ViewTable {
         opening.become_promoting(target, lane, promotion);
 
         let view = &mut self.views[key];
+        view.is_shared = false;
         view.replace_standby(links, target, Some(demoted));
         view.fetches.become_unrouted(|request_id| links[source].fetches.remove_fetch(request_id));
         links[source].demote_view(demoted.id, key);

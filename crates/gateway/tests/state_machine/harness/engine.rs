@@ -28,6 +28,8 @@ pub struct Engine {
     pub is_cut_off: bool,
     /// The engine follows the log, and answers no fetch.
     pub is_cold: bool,
+    /// The engine answers only the fetches without a resume point.
+    pub ignores_resumes: bool,
     /// The engine reports that fetches saturate it.
     pub lacks_idle_time: bool,
     /// The engine refuses links.
@@ -284,7 +286,10 @@ impl MockLink {
     fn answer_fetches(&mut self, engine: &Engine, log: &Log, now: Instant) {
         let head = &log.records[engine.record_index];
         self.fetches.retain(|fetch| {
-            if engine.is_cold || head.version < fetch.minimum_version {
+            if engine.is_cold
+                || (engine.ignores_resumes && fetch.resume.is_some())
+                || head.version < fetch.minimum_version
+            {
                 return true;
             }
             let Some(query) = head.application.get_query_by_fingerprint(fetch.query_fingerprint) else {
