@@ -16,8 +16,7 @@ query, so replicas agree on row keys. The other conjuncts are wrapped in `coales
 
 **Lanes.** Each shape is an instance with a lane of its own, so a lane's number has 32 bits.
 
-**Limits.** A shape is planned on the event loop, in its tenant's turn among the fetches. One poll plans up to 32 (U35), which the expected failure
-`bound_the_filter_shapes_that_one_poll_plans_for_a_tenant` in `crates/simulation` shows by the heap that the poll allocates. Without statistics, the choice between sorting a
+**Limits.** A shape is planned on the event loop, [one per poll](bugs/U35-filter-shapes-fill-a-poll.md). Without statistics, the choice between sorting a
 filter's matches and reading in order is by type. A union of both plans, gated by a bounded count of the matches, would adapt and stay deterministic; it is not built.
 
 **A driver needs two things.** Its key gets a low selectivity, or it ties with the query's own key. And it takes its route from the plan without a driver, since

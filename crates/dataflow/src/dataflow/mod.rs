@@ -395,6 +395,18 @@ impl Dataflow {
         }
     }
 
+    /// Returns whether a view of that query and `parameters` can be created without planning its filters and order.
+    pub fn is_shape_planned(&self, fingerprint: u64, parameters: &[u8]) -> bool {
+        self.programs.get(&fingerprint).is_none_or(|program| program.is_shape_planned(parameters))
+    }
+
+    /// Caches the plan for such a view, or the error with which its creation will fail.
+    pub fn plan_shape(&mut self, fingerprint: u64, parameters: &[u8]) {
+        if let Some(program) = self.programs.get(&fingerprint) {
+            _ = program.select_shape(parameters);
+        }
+    }
+
     fn find_result(&self, view: ViewId) -> Option<(&Instance, &ViewResult)> {
         let location = &self.views[view.0 as usize];
         let instance = &self.instances[location.instance];

@@ -69,6 +69,13 @@ impl ShapePrograms {
 }
 
 impl Program {
+    /// Returns whether `select_shape` would return without planning.
+    pub fn is_shape_planned(&self, parameters: &[u8]) -> bool {
+        let is_cached =
+            |it: &ShapePrograms| it.cache.borrow().programs.contains_key(it.shapes.get_shape_text(parameters));
+        self.shapes.as_ref().is_none_or(is_cached)
+    }
+
     /// Returns the program of the view with the encoded `parameters`.
     pub fn select_shape(self: &Rc<Self>, parameters: &[u8]) -> Result<Rc<Self>, ViewError> {
         let Some(shapes) = &self.shapes else { return Ok(self.clone()) };

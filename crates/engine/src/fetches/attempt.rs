@@ -32,6 +32,8 @@ pub(super) enum Turn {
 enum MissingView {
     Blocked(Blocker),
     BelowVersion(Blocker, Version),
+    /// Its shape has no plan.
+    Unplanned,
     Ended(EndCause),
     /// For lack of memory.
     Refused,
@@ -94,6 +96,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
             Ok(view) => self.answer_fetch(view),
             Err(MissingView::Blocked(blocker)) => self.table.become_blocked(self.id, blocker, Version::INITIAL),
             Err(MissingView::BelowVersion(blocker, version)) => self.table.become_blocked(self.id, blocker, version),
+            Err(MissingView::Unplanned) => self.table.become_awaiting_planner(self.id),
             Err(MissingView::Ended(cause)) => {
                 end_subscription(self.context.gateways, self.table.get_fetch(self.id).subscriber, cause);
                 self.table.remove_fetch(self.id);
@@ -168,6 +171,9 @@ impl<'a, 'context> Attempt<'a, 'context> {
             |input| !replica.backlog.get_available_frontier(reader, input).is_version_complete(minimum_version);
         if let Some(input) = inputs.into_iter().find(|input| is_behind(*input)) {
             return Err(MissingView::BelowVersion(Blocker::InputFrontier(input), minimum_version));
+        }
+        if !replica.dataflow.is_shape_planned(plan.fingerprint, &fetch.request.parameters) {
+            return Err(MissingView::Unplanned);
         }
         let view = match replica.dataflow.find_or_create_view(
             plan,

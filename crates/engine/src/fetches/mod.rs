@@ -146,6 +146,7 @@ impl Fetches {
         let has_past_work = self.poll_past_results(context);
         let mut attempt_count = self.serve_encoder(context);
         attempt_count += self.serve_send_windows(context);
+        self.plan_next_shape(context);
         attempt_count += self.serve_queue(context);
         // An attempt may have given the dataflow work.
         attempt_count > 0 || has_past_work
@@ -167,6 +168,7 @@ impl Fetches {
             || self.iter_unblocked_fetches(context).next().is_some();
         let has_turn = self.table.get_queue().has_started_fetches()
             || self.table.has_large_results()
+            || self.table.has_unplanned_fetches()
             || self.table.iter_window_links().any(|link| !gateways.is_window_full(link));
         if has_event || has_turn {
             return Some(now);
@@ -266,6 +268,19 @@ impl Fetches {
             }
         }
         attempt_count
+    }
+
+    /// Plans at most one shape, which takes as long as many attempts. Queues its fetch, and those before it whose shape has a plan.
+    fn plan_next_shape(&mut self, context: &mut FetchContext<'_>) {
+        let dataflow = &mut context.replica.dataflow;
+        for _ in 0..ATTEMPT_COUNT_MAX {
+            let Some(id) = self.table.run_next_unplanned_fetch() else { return };
+            self.table.become_queued(id, context.environment.get_time());
+            let request = &self.table.get_fetch(id).request;
+            if !dataflow.is_shape_planned(request.query_fingerprint, &request.parameters) {
+                return dataflow.plan_shape(request.query_fingerprint, &request.parameters);
+            }
+        }
     }
 
     /// Continues the woken fetches and starts new ones. Then runs one step, which completes most small views.

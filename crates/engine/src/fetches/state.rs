@@ -91,6 +91,8 @@ pub(super) enum FetchState {
     Running,
     /// Until `blocker` ends. `version` is what a frontier must reach, and `Version::INITIAL` for any other blocker.
     Blocked { blocker: Blocker, version: Version },
+    /// Its filters and order have no plan yet, and a poll plans only one such shape.
+    AwaitingPlanner,
     /// `PastResults` computes the result at its resume point.
     ReadingPastResult,
     /// The send window of its link is full, or other results wait for it.

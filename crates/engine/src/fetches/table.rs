@@ -40,8 +40,8 @@ impl Waiter {
     }
 }
 
-/// A fetch whose answer waits for its turn, with what that turn costs its tenant.
-struct QueuedAnswer {
+/// A fetch that waits for its turn, with what that turn costs its tenant.
+struct QueuedFetch {
     fetch: FetchId,
     cost: usize,
 }
@@ -63,10 +63,12 @@ pub(super) struct FetchTable {
     waiters: BTreeSet<Waiter>,
     /// The resumes among the waiters of `Blocker::LogFrontier`, by their time of arrival.
     unconfirmed_resumes: BTreeSet<(Instant, FetchId)>,
+    /// Each shape costs one unit.
+    planner_queue: FairQueue<QueuedFetch>,
     /// The cost is in bytes. No queue is empty.
-    window_queues: BTreeMap<LinkId, FairQueue<QueuedAnswer>>,
+    window_queues: BTreeMap<LinkId, FairQueue<QueuedFetch>>,
     /// The cost is in slices.
-    encoder_queue: FairQueue<QueuedAnswer>,
+    encoder_queue: FairQueue<QueuedFetch>,
     encoding: Option<FetchId>,
     /// Includes the fetches that are in progress, in the order of their start.
     recently_started: Vec<FetchId>,
@@ -154,6 +156,11 @@ impl FetchTable {
         self.waiters.insert(Waiter { blocker, version, fetch: id });
     }
 
+    pub fn become_awaiting_planner(&mut self, id: FetchId) {
+        let tenant = self.set_state(id, FetchState::AwaitingPlanner).tenant.clone();
+        self.planner_queue.push_back(tenant, QueuedFetch { fetch: id, cost: 1 });
+    }
+
     pub fn become_reading_past_result(&mut self, id: FetchId) {
         self.set_state(id, FetchState::ReadingPastResult);
     }
@@ -162,12 +169,12 @@ impl FetchTable {
         let fetch = self.set_state(id, FetchState::AwaitingSendWindow);
         let link = fetch.subscriber.link;
         let tenant = fetch.tenant.clone();
-        self.window_queues.entry(link).or_default().push_back(tenant, QueuedAnswer { fetch: id, cost: event_bytes });
+        self.window_queues.entry(link).or_default().push_back(tenant, QueuedFetch { fetch: id, cost: event_bytes });
     }
 
     pub fn become_awaiting_encoder(&mut self, id: FetchId, slice_count: usize) {
         let tenant = self.set_state(id, FetchState::AwaitingEncoder).tenant.clone();
-        self.encoder_queue.push_back(tenant, QueuedAnswer { fetch: id, cost: slice_count });
+        self.encoder_queue.push_back(tenant, QueuedFetch { fetch: id, cost: slice_count });
     }
 
     pub fn become_encoding(&mut self, id: FetchId, answer: Box<SlicedAnswer>) {
@@ -182,10 +189,16 @@ impl FetchTable {
         ids
     }
 
+    /// Runs the next fetch that waits for the planner.
+    pub fn run_next_unplanned_fetch(&mut self) -> Option<FetchId> {
+        let id = std::iter::from_fn(|| pop_fetch(&mut self.planner_queue)).find(|id| self.entries.contains_key(id));
+        self.become_running(id?).and(id)
+    }
+
     /// Runs the next fetch that waits for the send window of `link`.
     pub fn run_next_in_window(&mut self, link: LinkId) -> Option<FetchId> {
         let queue = self.window_queues.get_mut(&link)?;
-        let id = std::iter::from_fn(|| pop_answer(queue)).find(|id| self.entries.contains_key(id));
+        let id = std::iter::from_fn(|| pop_fetch(queue)).find(|id| self.entries.contains_key(id));
         if queue.is_empty() {
             self.window_queues.remove(&link);
         }
@@ -194,7 +207,7 @@ impl FetchTable {
 
     /// Runs the next fetch that waits for the encoder.
     pub fn run_next_large_result(&mut self) -> Option<FetchId> {
-        let id = std::iter::from_fn(|| pop_answer(&mut self.encoder_queue)).find(|id| self.entries.contains_key(id));
+        let id = std::iter::from_fn(|| pop_fetch(&mut self.encoder_queue)).find(|id| self.entries.contains_key(id));
         self.become_running(id?).and(id)
     }
 
@@ -275,6 +288,10 @@ impl FetchTable {
         self.window_queues.contains_key(&link)
     }
 
+    pub fn has_unplanned_fetches(&self) -> bool {
+        !self.planner_queue.is_empty()
+    }
+
     pub fn has_large_results(&self) -> bool {
         self.encoding.is_some() || !self.encoder_queue.is_empty()
     }
@@ -313,9 +330,9 @@ impl FetchTable {
 }
 
 /// Returns the fetch whose turn it is, and charges its tenant.
-fn pop_answer(queue: &mut FairQueue<QueuedAnswer>) -> Option<FetchId> {
+fn pop_fetch(queue: &mut FairQueue<QueuedFetch>) -> Option<FetchId> {
     let turn = queue.start_turn()?;
-    let QueuedAnswer { fetch, cost } = queue.pop_item(&turn).expect("a turn has an item");
+    let QueuedFetch { fetch, cost } = queue.pop_item(&turn).expect("a turn has an item");
     queue.finish_turn(turn, cost);
     Some(fetch)
 }

@@ -43,7 +43,6 @@ fn measure_largest_poll(filters: impl Iterator<Item = Value>) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "U35: one poll of the engine plans all new filter shapes of a tenant")]
 fn bound_the_filter_shapes_that_one_poll_plans_for_a_tenant() {
     let single_shape_bytes = measure_largest_poll((1..=SHAPE_COUNT).map(|value| create_filter(SHAPE_COUNT, value)));
     let byte_count = measure_largest_poll((1..=SHAPE_COUNT).map(|operator_mask| create_filter(operator_mask, 1)));
