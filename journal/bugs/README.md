@@ -636,6 +636,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1701 | fixed | [resumes waited without a bound for an engine whose disk writes hung](T1701-resumes-wait-for-a-hung-disk.md) |
 | T1702 | fixed | [one engine's full disk stalled a deployed query for 60 s](T1702-new-table-waits-for-a-full-disk.md) |
 | T1703 | fixed | [a query that read a further column waited for one engine's stuck reload](T1703-further-column-waits-for-a-reload.md) |
+| T1704 | fixed | [a rejection outlived the rewind of its cause](T1704-rejection-outlives-a-rewind.md) |
 | U35 | fixed | [one tenant's new filter shapes filled the engine's polls](U35-filter-shapes-fill-a-poll.md) |
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
 | T603 and T604 | **partly fixed** | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |

@@ -113,6 +113,12 @@ impl Executor {
         self.suspended.is_some()
     }
 
+    /// Forgets what it has derived from the commits that a rewind has discarded.
+    pub fn handle_rewind(&mut self) {
+        self.buckets.forget_copies();
+        self.unstored_rejections.clear();
+    }
+
     /// Must be called at the start of each poll.
     pub fn observe_commits(&mut self, committed_version: Version, now: Instant) {
         self.buckets.observe_commits(committed_version, now);

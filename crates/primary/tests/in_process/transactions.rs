@@ -210,6 +210,29 @@ fn replay_the_rejection_of_a_pipelined_transaction_that_a_commit_has_followed() 
 }
 
 #[test]
+fn forget_the_rejection_of_a_pipelined_transaction_whose_cause_a_rewind_has_discarded() {
+    for is_rejection_stored in [true, false] {
+        let mut cluster = Cluster::start(6);
+        let send_insert = |cluster: &mut Cluster| {
+            let primary_index = cluster.wait_for_active();
+            let generation = cluster.primaries[primary_index].get_generation().ok();
+            let transaction = json!({"operations": [create_insert(1, 2)], "idempotency_key": "insert"});
+            let request = create_commit(&transaction, Precondition { timeline: None, generation });
+            cluster.execute_request(request).map(drop).map_err(|error| error.get_code().to_owned())
+        };
+        let surviving_version = cluster.commit_operations(&[create_insert(2, 1)]).unwrap();
+        cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+        assert_eq!(send_insert(&mut cluster), Err("duplicate_key".to_owned()));
+        if is_rejection_stored {
+            cluster.commit_operations(&[create_insert(3, 1)]).unwrap();
+        }
+        cluster.rewind_log(surviving_version.timeline, surviving_version.position).unwrap();
+        cluster.commit_operations(&[create_insert(4, 1)]).unwrap();
+        assert_eq!(send_insert(&mut cluster), Ok(()), "is_rejection_stored: {is_rejection_stored}");
+    }
+}
+
+#[test]
 fn refuse_a_reused_key_and_members_that_would_be_ignored() {
     let mut cluster = Cluster::start(8);
     let mut commit_json = |json: &'static str| {

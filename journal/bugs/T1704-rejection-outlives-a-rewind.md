@@ -1,0 +1,11 @@
+# T1704: a rejection outlived the rewind of its cause
+
+**Found by** an independent model that read the fix of [T1](T1-resent-rejection-commits-late.md), which had caused it. No release has it.
+
+**Symptom.** A pipelined insert was rejected with `duplicate_key`, and a rewind discarded the conflicting row. Sent again with its key, it got the same error, although the row did not exist.
+
+**Cause.** A rejection waits in memory for the next commit. A rewind restored the stored ones, but left that one, and the first commit of the new timeline stored it.
+
+**Fix.** A rewind drops the waiting rejections. No commit has followed them, so a second execution cannot reorder a pipeline.
+
+**Test.** `forget_the_rejection_of_a_pipelined_transaction_whose_cause_a_rewind_has_discarded` in `crates/primary`.
