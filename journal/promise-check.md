@@ -6,6 +6,29 @@ Each role has its own fault tests, and the benchmark checks results with a model
 together with the code, and ran on one machine, where nothing is partitioned and no unsynced write is lost. The guarantees in
 [docs/reference/guarantees.md](../docs/reference/guarantees.md) needed a check that shares none of their assumptions.
 
+## Partitions, lossy failovers and deploys on PostgreSQL
+
+No record had these together. `scripts/postgres_history` now has them, and its author also wrote the source's fixes. Each node has a group id, by which nftables cuts it off in a private network namespace.
+A lossy failover promotes a standby that was stopped seconds earlier. The model first reads the lost commits from the old primary, so each version is compared with its own branch of the history.
+
+| PostgreSQL; seed | Partitions; lossy failovers; applied deploys | Commits; lost ones | Results | Violations | Altered records detected |
+| --- | --- | --- | --- | --- | --- |
+| 15; 3, before the wait of guarded queries after a rewind | 6; 1; 5 | 11,404; 394 | 66,180 | 0 | 7 of 7 |
+| 18; 4, at `a1709edb` | 8; 4; 5 | 8,707; 548 | 51,157 | 0 | 10 of 10 |
+
+The machine was shared, and a further run on 15 was abandoned when its disk filled. Nearly every commit was within 10 s of some event, so these runs show exactness and staleness well, and the delivery limit poorly.
+The first run failed two new checks for `livejoin.mutations`. Both were wrong: that query reads no copied table, so it needs no reset at a snapshot, and it has the forks in its text, so both resets of a reload are `query_changed`.
+
+The checks that had been weakened (U62, U68):
+
+| Check | Now |
+| --- | --- |
+| Old rows are marked after 2.5 s | 2 s, plus only the measured stalls of the recorder's own event loop |
+| A paused gateway excuses every tab | Only its own tabs, and only for their silence timeout |
+| A failover is skipped if its slot is not synchronized when the writes end | The writes continue until it has happened |
+| Any earlier policy, reload or large transaction excuses any number of resets | Each reload allows one per reason, and each policy one of its own queries |
+| A view is evaluated only while it is subscribed; a reverted change needs no update | Kept: nothing was observed outside that interval, and equal rows cause no message |
+
 ## The check of the release after `0a24ba4`
 
 A model that wrote none of the service did this check. [The later sections](#design) have the earlier ones. All runs used development builds, on a machine that other work

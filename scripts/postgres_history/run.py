@@ -232,10 +232,12 @@ class Run:
             await self.record_event(fault, self.database.promote_standby())
 
     async def inject_faults(self) -> None:
-        deadline = time.monotonic() + self.options.duration
+        """Injects each fault once before it repeats any."""
+        deadline, faults = time.monotonic() + self.options.duration, list[str]()
         while time.monotonic() < deadline and self.options.faults:
             await asyncio.sleep(self.options.fault_interval * self.generator.uniform(0.2, 1.8))
-            await self.inject_fault(self.generator.choice(self.options.faults))
+            faults = faults or self.generator.sample(self.options.faults, len(self.options.faults))
+            await self.inject_fault(faults.pop())
 
     async def upgrade_cluster(self) -> None:
         for role in ROLES:
