@@ -15,8 +15,9 @@ A lossy failover promotes a standby that was stopped seconds earlier. The model 
 | --- | --- | --- | --- | --- | --- |
 | 15; 3, before the wait of guarded queries after a rewind | 6; 1; 5 | 11,404; 394 | 66,180 | 0 | 7 of 7 |
 | 18; 4, at `a1709edb` | 8; 4; 5 | 8,707; 548 | 51,157 | 0 | 10 of 10 |
+| 15; 5, at `a1709edb` | 8; 4; 5 | 8,806; 719 | 51,660 | 0 | 10 of 10 |
 
-The machine was shared, and a further run on 15 was abandoned when its disk filled. Nearly every commit was within 10 s of some event, so these runs show exactness and staleness well, and the delivery limit poorly.
+The machine was shared. Nearly every commit was within 10 s of some event, so these runs show exactness and staleness well, and the delivery limit poorly.
 The first run failed two new checks for `livejoin.mutations`. Both were wrong: that query reads no copied table, so it needs no reset at a snapshot, and it has the forks in its text, so both resets of a reload are `query_changed`.
 
 The checks that had been weakened (U62, U68):
