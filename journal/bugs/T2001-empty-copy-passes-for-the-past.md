@@ -9,4 +9,4 @@ every earlier position. The resume's checksum caught that.
 
 **Fix.** The rows of a copy count as valid only from its `start_position`.
 
-**Test.** `resume_across_the_copy_of_a_partition_that_has_become_empty` in `crates/simulation`.
+**Test.** `resume_across_the_copy_of_a_partition_that_has_become_empty` among the PostgreSQL tests.

@@ -295,29 +295,6 @@ fn resume_above_resume_bytes_max_across_the_copy_of_a_table() {
     check_resume_across_further_column(Upstream::Postgres, false);
 }
 
-#[test]
-fn resume_across_the_copy_of_a_partition_that_has_become_empty() {
-    for has_restart in [false, true] {
-        let mut simulation = start_with_stored_issues(Upstream::Postgres, 1);
-        commit_operations(&mut simulation, vec![create_issue(2, 0)]);
-        simulation.verify_convergence();
-        simulation.tabs[0].offline_until = Duration::MAX;
-        simulation.tabs[0].disconnect(&mut simulation.cluster);
-        commit_operations(&mut simulation, [-1, -2].map(|id| Operation::create_delete(Table::Issues, id)).into());
-        simulation.run_for(SECOND);
-        deploy_further_column(&mut simulation);
-        simulation.run_for(60 * SECOND);
-        if has_restart {
-            simulation.cluster.crash_process(simulation.cluster.list_nodes(Role::Engine).start, false);
-            heal_faults(&mut simulation);
-        }
-        simulation.tabs[0].offline_until = Duration::ZERO;
-        simulation.verify_convergence();
-        let reset_counts = &simulation.tabs[0].statistics.reset_counts;
-        assert!(reset_counts.is_empty(), "T2001: a resume across an empty copy is reset: {reset_counts:?}");
-    }
-}
-
 /// Restarts the engine with a limit of 2,000 bytes on the changes after a base.
 fn limit_changes_after_base(simulation: &mut Simulation) {
     simulation.cluster.config.pending_bytes_max = 2000;

@@ -162,6 +162,26 @@ fn resume_across_a_missed_change_a_copy_and_a_restart() {
 }
 
 #[test]
+fn resume_across_the_copy_of_a_partition_that_has_become_empty() {
+    let schema = format!("{SCHEMA} INSERT INTO items VALUES (9, 5);");
+    let query = "SELECT count(*) AS row_count FROM items WHERE team_id = 5";
+    let result = resume_query_across_copy(&schema, query, &["DELETE FROM items WHERE id = 9"], true);
+    assert_eq!(result["resumed"], true, "T2001: a resume across an empty copy is reset: {result}");
+}
+
+#[test]
+#[should_panic(expected = "N522: a stale generated value makes a copy unequal")]
+fn continue_an_input_with_a_stale_generated_value_across_its_copy() {
+    let schema = format!(
+        "{SCHEMA} ALTER TABLE items ADD value numeric(10, 2) GENERATED ALWAYS AS (id * 0.001) STORED;
+        ALTER TABLE items ALTER value TYPE numeric;"
+    );
+    let query = "SELECT count(value) AS row_count FROM items";
+    let result = resume_query_across_copy(&schema, query, &["INSERT INTO items VALUES (3, 1)"], true);
+    assert_eq!(result["resumed"], true, "N522: a stale generated value makes a copy unequal: {result}");
+}
+
+#[test]
 fn continue_an_input_with_an_unreadable_value_across_its_copy() {
     let schema =
         format!("{SCHEMA} ALTER TABLE items ADD tags integer[]; INSERT INTO items VALUES (9, 1, '{{{{1}}}}');");

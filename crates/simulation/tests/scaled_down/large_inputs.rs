@@ -6,7 +6,7 @@ use livejoin_cluster::Role;
 use livejoin_log::DiskLimits;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View};
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults};
 use livejoin_test_network::LinkLimits;
 use livejoin_writer::FanOutLimits;
 use rand::SeedableRng;
@@ -117,37 +117,66 @@ fn load_no_input_for_a_rewind_to_before_a_further_column() {
     assert_eq!(load_count, 0, "T2002: a rewind to before a further column loads its input again");
 }
 
+/// Returns a simulation whose engine has started to load a further column of many issues, with a client of an unchanged query.
+fn start_load_of_further_column(limit_engine: impl FnOnce(&mut Simulation, usize)) -> (Simulation, Client) {
+    let config =
+        SimulationConfig { in_memory_probability: 0.0, approval_interval: Some(1000 * SECOND), ..Default::default() };
+    let mut simulation = start_single_engine(config);
+    insert_issues(&mut simulation, 1..=5 * ROW_COUNT, 1);
+    (simulation.cluster.config.history_bytes_max, simulation.cluster.config.unwritten_bytes_max) = (500, Some(5000));
+    restart_engine(&mut simulation, true);
+    let client = Client::open_view(&mut simulation, UserView { query: "issue_count", team_id: 0, user_id: 0 });
+    client.wait_for_answer(&mut simulation);
+    simulation.run_for(10 * SECOND);
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    limit_engine(&mut simulation, engine);
+    simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
+    (simulation, client)
+}
+
+fn count_stale_inputs(Simulation { cluster, .. }: &mut Simulation) -> u64 {
+    cluster.get_status(cluster.list_nodes(Role::Engine).start)["stale_input_count"].as_u64().unwrap()
+}
+
+/// Imports `batch_count` batches during a slow load of a further column. Returns whether the commit after each is delivered in time.
+fn is_import_delivered_in_time(batch_count: i64) -> bool {
+    let (simulation, client) = &mut start_load_of_further_column(|Simulation { cluster, .. }, engine| {
+        cluster.network.limit_links(engine, LinkLimits { bytes_per_second: 50_000, extra_delay: Duration::ZERO });
+    });
+    simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
+    let is_in_time = (1..=batch_count).map(|index| index * 100_000).all(|first_id| {
+        insert_issues(simulation, first_id..first_id + 500, 1);
+        simulation.run_for(SECOND / 10);
+        insert_issues(simulation, [first_id + 500], 0);
+        simulation.run_for(DELIVERY_DELAY_MAX);
+        !client.take_results(simulation).is_empty()
+    });
+    heal_faults(simulation);
+    simulation.run_until_satisfied(|it| (count_stale_inputs(it) > 0).then(|| "an input is stale".to_owned()));
+    is_in_time
+}
+
 #[test]
 fn deliver_in_time_after_an_import_during_the_load_of_a_further_column() {
-    let config = SimulationConfig {
-        in_memory_probability: 0.0,
-        approval_interval: Some(1000 * SECOND),
-        unwritten_bytes_max: Some(5000),
-        ..Default::default()
-    };
-    let simulation = &mut start_single_engine(config);
-    insert_issues(simulation, 1..=5 * ROW_COUNT, 1);
-    restart_engine(simulation, true);
-    let client = Client::open_view(simulation, UserView { query: "issue_count", team_id: 0, user_id: 0 });
-    client.wait_for_answer(simulation);
-    let engine = simulation.cluster.list_nodes(Role::Engine).start;
-    let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
-    simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
-    simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
-    let count_stale_inputs = |it: &mut Simulation| it.cluster.get_status(engine)["stale_input_count"].as_u64().unwrap();
-    simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
-    simulation.run_for(SECOND / 2);
-    for first_id in [100_000, 101_000] {
-        insert_issues(simulation, first_id..first_id + 500, 1);
-    }
-    insert_issues(simulation, [200_000], 0);
-    let committed_at = simulation.get_time();
-    client.wait_for_answer(simulation);
-    let delay = simulation.get_time() - committed_at;
-    assert!(delay <= DELIVERY_DELAY_MAX, "T2004: an import waits for the load of a further column: {delay:?}");
-    assert!(count_stale_inputs(simulation) > 0);
-    simulation.cluster.remove_disk_limits(engine);
-    simulation.run_until_satisfied(|it| (count_stale_inputs(it) > 0).then(|| "an input is stale".to_owned()));
+    assert!(is_import_delivered_in_time(3), "T2004: an import waits for the load of a further column");
+}
+
+#[test]
+#[should_panic(expected = "T2004: a long import waits for the load of a further column")]
+fn deliver_in_time_after_a_long_import_during_the_load_of_a_further_column() {
+    assert!(is_import_delivered_in_time(15), "T2004: a long import waits for the load of a further column");
+}
+
+#[test]
+#[should_panic(expected = "O1: without room for a second base, a further column ends unchanged views")]
+fn keep_unchanged_views_open_without_room_for_a_second_base() {
+    let (simulation, _) = &mut start_load_of_further_column(|Simulation { cluster, .. }, engine| {
+        let disk = &cluster.hosts[engine].disk;
+        disk.set_capacity(Some(disk.get_used_bytes() * 3 / 2));
+    });
+    simulation.run_for(10 * SECOND);
+    let ended_count = simulation.cluster.engine_metrics.invalidated_views.get();
+    assert_eq!(ended_count, 0, "O1: without room for a second base, a further column ends unchanged views");
 }
 
 /// Returns the delivery time after a rewind of one row beside `comment_count` others, on a disk of 200 kB/s.
