@@ -13,3 +13,6 @@ same share of the thread, and parts that become available are requested at once.
 **Test.** `fetch_the_parts_of_a_long_lag_within_10_s` in `crates/reader`.
 
 The case above then took 9.3 s (one run, on a shared machine), of which the engines computed for 8.3 s. Each part was requested from all three replicas. Its first request now goes to one, which was not timed.
+
+On three busy cores it still took 9 to 16 s. A profile showed 63% of an engine's time in the binary search for a part's record, whose probes miss the cache.
+The search now interpolates first. `find_evenly_spread_keys_with_few_probes_and_any_with_a_bounded_number` in `crates/progress` counts at most 6 reads among 5,000 records, instead of 14.

@@ -72,14 +72,9 @@ impl<Input: Copy + Eq + Hash, Update> FrontierTracker<Input, Update> {
     }
 
     /// Returns the outstanding update of `input` whose `get_key` is `key`. Keys must increase with versions.
-    pub fn find_update<Key: Ord>(
-        &mut self,
-        input: Input,
-        key: Key,
-        get_key: impl Fn(&Update) -> Key,
-    ) -> Option<&mut Update> {
+    pub fn find_update(&mut self, input: Input, key: u64, get_key: impl Fn(&Update) -> u64) -> Option<&mut Update> {
         let queue = self.outstanding.get_mut(&input)?;
-        let index = queue.binary_search_by_key(&key, |outstanding| get_key(&outstanding.update)).ok()?;
+        let index = find_key_index(queue.len(), key, |index| get_key(&queue[index].update))?;
         Some(&mut queue[index].update)
     }
 
@@ -116,9 +111,48 @@ impl<Input: Eq + Hash, Update> Frontiers<Input> for FrontierTracker<Input, Updat
     }
 }
 
+/// Returns the index of `key` among `key_count` increasing keys.
+///
+/// Each probe of a long queue is a cache miss, and the keys of a lagging input are spread about evenly. So the first probes
+/// interpolate, and only the later ones bisect.
+fn find_key_index(key_count: usize, key: u64, get_key: impl Fn(usize) -> u64) -> Option<usize> {
+    const INTERPOLATION_COUNT_MAX: usize = 6;
+    let (mut low, mut high) = (0, key_count.checked_sub(1)?);
+    let (mut low_key, mut high_key) = (get_key(low), get_key(high));
+    let mut probe_count = 0;
+    while low_key < key && key < high_key && low + 1 < high {
+        let is_interpolated = probe_count < INTERPOLATION_COUNT_MAX;
+        let fraction = if is_interpolated { (key - low_key) as f64 / (high_key - low_key) as f64 } else { 0.5 };
+        let index = (low + (fraction * (high - low) as f64) as usize).clamp(low + 1, high - 1);
+        match get_key(index) {
+            probed_key if probed_key <= key => (low, low_key) = (index, probed_key),
+            probed_key => (high, high_key) = (index, probed_key),
+        }
+        probe_count += 1;
+    }
+    (low_key == key).then_some(low).or((high_key == key).then_some(high))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn find_evenly_spread_keys_with_few_probes_and_any_with_a_bounded_number() {
+        let even_keys = Vec::from_iter((0..5000_u64).map(|index| 5 * index + index * index % 4));
+        let uneven_keys = Vec::from_iter((0..5000).chain([1 << 40]));
+        for (keys, read_count_max) in [(&even_keys[..], 6), (&uneven_keys, 21), (&[], 0), (&[7], 2), (&[7, 9], 2)] {
+            for key in (0..26_000).chain([1 << 40, u64::MAX]) {
+                let read_count = std::cell::Cell::new(0);
+                let get_key = |index: usize| {
+                    read_count.set(read_count.get() + 1);
+                    keys[index]
+                };
+                assert_eq!(find_key_index(keys.len(), key, get_key), keys.binary_search(&key).ok());
+                assert!(read_count.get() <= read_count_max, "{} reads for key {key}", read_count.get());
+            }
+        }
+    }
 
     fn create_version(position: u64) -> Version {
         Version::new(1, position)
