@@ -35,11 +35,29 @@ A debug build with the memory fixes of engines and gateways, but not that of the
 | Log servers, allocated; resident | 187; 501 | 203; 622 | 206; 706 | 212; 757 | 209; 842 | 202; 854 |
 | Primaries, allocated; resident | 297; 540 | 399; 629 | 502; 797 | 525; 849 | 528; 851 | 530; 865 |
 
+## After the fixes
+
+An optimized build of `69cfdd9d`, with `--scale 0.01` and the same faults, on two cores of a heavily loaded machine. None of 24.7M results was wrong. The sampling started 8 minutes late.
+Each figure is the median of one cycle of faults, which ends at about that time.
+
+| | 13 min | 17 | 22 | 26 | 30 | Levels off |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| The two engines that never restart, disk | 765 | 826 | 862 | 913 | 921 | In the last cycle only |
+| The third, disk | 404 | 500 | 592 | 680 | 755 | **No:** [U44](bugs/U44-old-bases-across-restarts.md) |
+| Engines, allocated; resident | 679; 1,189 | 704; 1,201 | 719; 1,178 | 735; 1,205 | 736; 1,193 | Yes |
+| Gateways, allocated; resident | 33; 167 | 36; 191 | 36; 178 | 36; 163 | 36; 163 | Yes |
+| Gateways, number of views | 12,054 | 12,942 | 13,362 | 13,691 | 13,813 | Nearly, at 28% above the distinct views |
+| Log servers, disk | 1,320 | 1,385 | 1,404 | 1,424 | 1,444 | **Not shown:** 1.4% per cycle |
+| Log servers, allocated; resident | 229; 782 | 232; 789 | 229; 813 | 230; 825 | 226; 850 | Allocated does. Resident grows by 2% per cycle |
+| Primaries, allocated; resident | 744; 1,059 | 750; 1,079 | 755; 1,083 | 760; 1,086 | 765; 1,097 | **Not shown:** 5 MiB per cycle, cause unknown |
+
+Views now fall between two reconnects, by up to 460. But the return of all tabs takes 10 minutes, and a reconnect came every 4.5, so this run has as many views as that of `540a432`.
+
 ## What grows
 
 | Growth | Cause | Bound |
 | --- | --- | --- |
-| The disk of the engine that restarts | [A bug](bugs/U44-old-bases-across-restarts.md) | Fixed after these runs |
+| The disk of the engine that restarts | [A bug](bugs/U44-old-bases-across-restarts.md) | Partly fixed |
 | The other engines' disks: 407 at first, 767 after 12 minutes, 893 after 30 | One engine's 515 MB by the age of its files, at 23 minutes: 174 from the load, 51 from the minutes of the first failover, when most indexes were built, 34 of older upper layers, and 256 from the last 6 minutes. Those are current layers and the ones that they replaced, which stay for 330 s | By design: upper layers hold a quarter of the rows, uncompressed. The rate of rewrites rises until the bottom layers are rewritten too, which had only begun |
 | Primaries | The undo log fills its 128 MiB, and an updated row is stored uncompressed. Freed memory is never returned | `--undo-bytes`, and the size of the rows |
 | Log servers | One retention period of changes, and then dead blocks until a compaction | [The reference](../docs/reference/log.md#retention-and-compaction) |

@@ -9,3 +9,6 @@
 **Test.** `bound_the_old_bases_of_a_store_that_restarts_within_each_retention` in `crates/store`.
 
 **Cost.** None.
+
+**Open.** That bound did not help in [the same run](../growth.md#after-the-fixes): the disk grew by 90 MiB per restart, from 404 to 755 MiB. Each engine merged an input only a few times in 30 minutes, so probably none
+reached 23 old bases. The manifest needs the time of each replacement. The expected failure is `expire_the_old_bases_of_a_rarely_merged_input_across_restarts`.

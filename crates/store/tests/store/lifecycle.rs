@@ -180,6 +180,28 @@ fn bound_the_old_bases_of_a_store_that_restarts_within_each_retention() {
 }
 
 #[test]
+#[should_panic(expected = "U44: a restart renews the retention of the newest old bases")]
+fn expire_the_old_bases_of_a_rarely_merged_input_across_restarts() {
+    const MERGE_INTERVAL_S: u64 = 100;
+    const RESTART_INTERVAL_S: u64 = 3 * MERGE_INTERVAL_S;
+    let mut driver = start_loaded_store();
+    for position in (MERGE_INTERVAL_S..=1800).step_by(MERGE_INTERVAL_S as usize) {
+        driver.merge_changes(encode_items([5], &position.to_string()), position);
+        driver.run_for(MERGE_INTERVAL_S as u32 * SECOND);
+        if position % RESTART_INTERVAL_S == 0 {
+            driver.restart(IDENTITY);
+            driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
+        }
+    }
+    let file_count = driver.list_run_files().len() as u64;
+    let file_count_max = (driver.config.retention.as_secs() + RESTART_INTERVAL_S) / MERGE_INTERVAL_S + 3;
+    assert!(
+        file_count <= file_count_max,
+        "U44: a restart renews the retention of the newest old bases: {file_count} files"
+    );
+}
+
+#[test]
 fn keep_the_empty_base_of_an_input_that_gets_its_first_row() {
     let mut driver = Driver::new(StoreConfig::default());
     driver.load_rows(&create_layout(&[BY_LIST]), Vec::new());
