@@ -58,7 +58,8 @@ The tester's scripts, with two engines and a gateway on two cores of a heavily l
 | The same with a slow link | The whole fault | 1.6 s |
 | T1703: a further column, a slow link or hung writes | The whole fault | 1.5 s |
 
-Without a fault, that deploy took 0.8 s on the same cores. The effect on the opening of tabs and on the peak was not measured.
+These runs preceded the last correction above, and the deploys that let engines load their inputs first. With both, T1701 takes 1.0 s, and the deploys of the third and last rows delay no delivery by over 0.1 s.
+Without a fault, that deploy took 0.8 s on the same cores. Beside the antagonist `slow-search`, two engines used 3.2 cores with and without hedges. The effect on the opening of tabs and on the peak was not measured.
 
 ## Cost and what remains
 

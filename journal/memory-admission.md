@@ -60,6 +60,16 @@ Single runs of a release build without LTO, on five cores of a busy machine, wit
 | P4 of [the check](promise-check.md#the-final-runs), with 64 MiB and another draw of faults | Two tabs stale for 130 s | Passes, with 384 refusals and no `expired` reset |
 | MEM6: 90 large views, one after the other | The pool stays full | All are admitted |
 
+A second check used optimized builds of `69cfdd9d` or shortly after, on two to four cores of a heavily loaded machine. These are single runs too.
+
+| Case | Outcome |
+| --- | --- |
+| MEM1 to MEM6 | All six hold |
+| P4, with 2 lossy failovers and 9 large transactions | Passes, with 147 refusals |
+| P4 with [hedged fetches](hedged-fetches.md), and another draw: 6 rewrites and 12 large transactions | **Fails** its check of resets. No result was wrong, and all tabs became current. 18 subscriptions that had been behind for 13 to 28 s were reset with `query_changed`, each across a copy of its table. The guarantees allow that after a migration, but the checker does not |
+| U36's command with budgets of 512 MiB, twice | Passes with no refusal. In the run that was read by node, the engines peaked at 294 and 260 MiB. No view had a standby at the worst time. **It did not run in a cgroup** |
+| [30 minutes of load](growth.md#after-the-fixes) | Not every figure levels off |
+
 ## Cost
 
 A large first result is refused from 85% of the pool instead of 90%. A gateway of the previous release makes one attempt, so it reports `unavailable` after 2.3 s. Below 75% of a
