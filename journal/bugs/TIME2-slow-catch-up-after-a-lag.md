@@ -16,3 +16,4 @@ The case above then took 9.3 s (one run, on a shared machine), of which the engi
 
 On three busy cores it still took 9 to 16 s. A profile showed 63% of an engine's time in the binary search for a part's record, whose probes miss the cache.
 The search now interpolates first. `find_evenly_spread_keys_with_few_probes_and_any_with_a_bounded_number` in `crates/progress` counts at most 6 reads among 5,000 records, instead of 14.
+The case then took 4.6 s, with 3 to 4 s of CPU time per engine instead of 8 s (one run, on a shared machine).
