@@ -102,9 +102,9 @@ export type IssueListOrder =
 
 export interface IssueListParams {
   readonly project_id: livejoin.Int64 | bigint;
+  readonly limit: livejoin.Int64 | bigint;
   readonly filter?: IssueListFilter;
   readonly order?: readonly IssueListOrder[];
-  readonly limit: livejoin.Int64 | bigint;
 }
 
 export interface IssueListRow {
