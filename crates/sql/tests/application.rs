@@ -554,6 +554,9 @@ fn refuse_an_ordered_sum_of_floats() {
         ("SELECT sum(y) FROM (SELECT array_agg(x) AS list FROM ($sorted) s) t, unnest(list) y", true),
         ("SELECT sum((SELECT max(id)::float8 FROM issues WHERE team_id = x)) FROM ($sorted) s", true),
         ("SELECT sum(x) FROM unnest(ARRAY(SELECT id::float8 FROM issues)) x", false),
+        ("SELECT sum(y) FROM (SELECT (array_agg(id::float8 ORDER BY id))[1] y FROM issues GROUP BY team_id) s", false),
+        ("SELECT avg(y) FROM (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id) y FROM issues) s", false),
+        ("SELECT sum(cardinality(ARRAY($sorted))::float8) FROM issues", false),
         ("SELECT sum(x::numeric) FROM ($sorted) s", false),
         ("SELECT sum(id * ($sorted LIMIT 1)) FROM issues", false),
         ("SELECT sum(x) FROM issues, LATERAL ($sorted FETCH FIRST ROW ONLY) s", false),
@@ -980,4 +983,16 @@ fn refuse_only_the_queries_that_could_use_a_user_defined_operator_without_a_subs
         format!("{schema_sql}\n\\connect other\nCREATE OR REPLACE VIEW titles AS SELECT title FROM issues");
     let error = compile_files(&schema_sql, "-- name: result\nSELECT title FROM titles", None).err();
     assert!(error.is_some_and(|error| error.to_string().contains("\\connect")));
+}
+
+#[test]
+fn refuse_only_the_views_that_could_use_an_explicit_cast_without_a_subscriber_role() {
+    let schema_sql = "CREATE SCHEMA app; GRANT USAGE ON SCHEMA app TO PUBLIC;\n\\connect app
+        CREATE TABLE issues (id int PRIMARY KEY, team_id int, title text); CREATE TYPE mood AS ENUM ('good');
+        CREATE CAST (text AS mood) WITH FUNCTION parse_mood(text);
+        CREATE VIEW moods AS SELECT title::mood FROM issues;
+        CREATE FUNCTION double(value int) RETURNS int LANGUAGE sql AS 'SELECT 2 * value';\n\\connect postgres\n";
+    let compile = |query: &str| compile_files(schema_sql, &format!("-- name: result\n{query}"), None).err();
+    assert!(compile("SELECT title FROM moods").is_some_and(|error| error.to_string().contains("user-defined cast")));
+    assert_eq!(compile("SELECT double(id) FROM issues").map(|error| error.to_string()), None);
 }

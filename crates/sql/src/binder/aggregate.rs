@@ -145,7 +145,7 @@ impl ExpressionBinder<'_, '_> {
             aggregation.aggregates.push(aggregate);
             output
         });
-        binder.sorted_columns.extend(is_sorted.then_some(output));
+        binder.sorted_collections.extend(is_sorted.then_some(output));
         Ok(binder.variables.build_reference(output))
     }
 }

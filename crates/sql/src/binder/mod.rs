@@ -340,6 +340,8 @@ struct Binder<'a> {
     non_null_variables: VariableSet,
     /// The columns of queries that have `ORDER BY`, and those that are computed from them.
     sorted_columns: VariableSet,
+    /// The aggregates that have an order, and the values that are computed from one. Only their elements are sorted.
+    sorted_collections: VariableSet,
     set_column_names: SetColumnNames,
     domain_arrays: domain_arrays::DomainArrays,
     rounded_comparison_count: usize,
@@ -387,6 +389,7 @@ impl<'a> Binder<'a> {
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             sorted_columns: VariableSet::new(),
+            sorted_collections: VariableSet::new(),
             set_column_names: SetColumnNames::Alias,
             empty_table_names: Vec::new(),
             unqualified_table_locations: BTreeSet::new(),

@@ -39,6 +39,13 @@ impl Binder<'_> {
         if self.is_sorted_value(value) {
             self.sorted_columns.insert(variable);
         }
+        if self.is_sorted_collection(value) {
+            self.sorted_collections.insert(variable);
+        }
+    }
+
+    pub(super) fn is_sorted_collection(&self, value: &Scalar) -> bool {
+        !self.sorted_collections.is_empty() && !value.list_variables().is_disjoint(&self.sorted_collections)
     }
 
     /// Returns the primary keys and group keys among the outputs of `block`. Sorting by them keeps the matches of each

@@ -71,6 +71,9 @@ impl Binder<'_> {
             let variable = self.variables.create_variable(name, element_type.clone());
             self.collations.define_element(variable, &array).map_err(attach_location(location))?;
             self.inherit_sorting(variable, &array);
+            if self.is_sorted_collection(&array) {
+                self.sorted_columns.insert(variable);
+            }
             // Later passes of the binder visit the expressions of a `Map`.
             let array = self.define_column(&mut from.block, "array", array);
             columns.push((variable, self.variables.build_reference(array)));

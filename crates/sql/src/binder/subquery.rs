@@ -139,7 +139,9 @@ impl ExpressionBinder<'_, '_> {
         let AggregateCall { function, argument, data_type } =
             resolve_aggregate("array_agg", vec![element]).map_err(attach_location(location))?;
         let output = self.binder.define_aggregate_output("array", data_type, argument.as_ref());
-        argument.iter().for_each(|argument| self.binder.inherit_sorting(output, argument));
+        if argument.as_ref().is_some_and(|argument| self.binder.is_sorted_value(argument)) {
+            self.binder.sorted_collections.insert(output);
+        }
         let order = query.order.unwrap_or_default();
         let aggregates =
             vec![Aggregate { output, function, argument, is_distinct: false, filter: None, collation, order }];

@@ -102,7 +102,12 @@ impl Changes {
                     format!("operator {symbol}")
                 }
                 Effect::Cast => "cast".to_owned(),
-                Effect::Connection => bail!(*location, "\\connect is not supported between objects; remove it"),
+                Effect::ExplicitCast(name) if text.has_symbol("::") || text.has_name("cast") || text.has_name(name) => {
+                    "cast".to_owned()
+                }
+                Effect::Connection if *location < binding.location => {
+                    bail!(*location, "\\connect is not supported between objects; remove it")
+                }
                 _ => continue,
             };
             let line = binding.location.line;

@@ -119,11 +119,12 @@ impl SchemaFile {
 
     /// Applies `\connect`, which starts a session. The objects that precede it may be in another database.
     fn apply_connection(&mut self, location: Location) -> Result<()> {
-        if self.definitions.privileges.has_changes
-            || self.definitions.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema)
-        {
+        let has_objects = self.definitions.privileges.list_objects().any(|it| it.kind != ObjectKind::Schema);
+        if self.definitions.privileges.has_changes || has_objects {
             let message = "\\connect is supported only before the first table, view, function and privilege; remove it";
             self.definitions.access_errors.push(SqlError::new(location, message));
+        }
+        if has_objects {
             let statement = skipped::SkippedStatement { location, effect: skipped::Effect::Connection };
             self.definitions.changes.skipped_statements.push(statement);
         }

@@ -43,6 +43,8 @@ pub(super) enum Effect {
     Operator(String),
     /// A function converts between two supported types.
     Cast,
+    /// The same, only where a statement asks for it. It has the name of its user-defined target type, which a call can use.
+    ExplicitCast(String),
     /// A role becomes a member of `pg_database_owner`.
     DatabaseOwner,
     /// `\connect` after an object, which may be in another database than the later statements.
@@ -85,12 +87,24 @@ pub(super) fn read_effect(mut cursor: Cursor<'_>, is_creation: bool, scope: Name
         (is_creation && !has_foreign_operand && !is_mixed_comparison(&symbol, &operands, scope))
             .then_some(Effect::Operator(symbol))
     } else if cursor.consume_keywords("cast") {
+        let is_explicit = !cursor.has_keywords("as implicit") && !cursor.has_keywords("as assignment");
+        let types = { cursor }.read_list().unwrap_or_default();
+        let last_word = types.iter().flat_map(|it| it.tokens).rev().find_map(|it| match &it.token {
+            Token::Word(word) => {
+                Some(if word.quote_style.is_some() { word.value.clone() } else { word.value.to_lowercase() })
+            }
+            _ => None,
+        });
+        // `||` and the JSON functions apply even an explicit cast to a built-in type.
+        let effect = last_word
+            .filter(|word| is_explicit && scope.user_types.get(word).is_some())
+            .map_or(Effect::Cast, Effect::ExplicitCast);
         let mut is_supported = || {
             cursor.read_token();
             read_type_name(&mut cursor, scope.user_types).is_ok()
         };
         // The types follow "(" and AS.
-        (is_supported() && is_supported() && !cursor.has_keywords("with inout")).then_some(Effect::Cast)
+        (is_supported() && is_supported() && !cursor.has_keywords("with inout")).then_some(effect)
     } else if cursor.consume_keywords("database") {
         cursor.has_keywords("owner").then_some(Effect::DatabaseOwner)
     } else if cursor.consume_keywords("event trigger") {
