@@ -57,7 +57,7 @@ Views now fall between two reconnects, by up to 460. But the return of all tabs 
 
 | Growth | Cause | Bound |
 | --- | --- | --- |
-| The disk of the engine that restarts | [A bug](bugs/U44-old-bases-across-restarts.md) | Partly fixed |
+| The disk of the engine that restarts | [A bug](bugs/U44-old-bases-across-restarts.md) | Fixed after these runs |
 | The other engines' disks: 407 at first, 767 after 12 minutes, 893 after 30 | One engine's 515 MB by the age of its files, at 23 minutes: 174 from the load, 51 from the minutes of the first failover, when most indexes were built, 34 of older upper layers, and 256 from the last 6 minutes. Those are current layers and the ones that they replaced, which stay for 330 s | By design: upper layers hold a quarter of the rows, uncompressed. The rate of rewrites rises until the bottom layers are rewritten too, which had only begun |
 | Primaries | The undo log fills its 128 MiB, and an updated row is stored uncompressed. Freed memory is never returned | `--undo-bytes`, and the size of the rows |
 | Log servers | One retention period of changes, and then dead blocks until a compaction | [The reference](../docs/reference/log.md#retention-and-compaction) |

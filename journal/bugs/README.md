@@ -587,7 +587,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U22 | fixed, with a limit | [an accepted deploy ended subscriptions](U22-accepted-deploy-ends-subscriptions.md) |
 | U27 | fixed | [a revoked user passed an outdated policy](U27-outdated-policy.md) |
 | U43 | fixed | [large transactions accumulate in a backlog](U43-backlog-of-large-transactions.md) |
-| U44 | **partly fixed** | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md), and [resumed tabs never returned to their gateway](U44-tabs-stay-away-from-home.md) |
+| U44 | fixed | [an engine that restarted every few minutes never deleted replaced rows](U44-old-bases-across-restarts.md), and [resumed tabs never returned to their gateway](U44-tabs-stay-away-from-home.md) |
 | U50, U56 | fixed | [a tab tried gateways one at a time](U50-serial-handshakes.md) |
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
 | U47 | **partly fixed** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_data::InputId;
 use livejoin_progress::{Version, VersionProof};
@@ -38,7 +38,8 @@ struct OldBase {
 pub(crate) struct FoundInput {
     pub input: InputId,
     pub format: Arc<RowFormat>,
-    pub old_bases: Vec<Base>,
+    /// Each with the seconds for which it was still due, if the manifest has them.
+    pub old_bases: Vec<(Base, Option<u32>)>,
     pub base: Base,
 }
 
@@ -86,20 +87,20 @@ pub(crate) struct Catalog {
     no_layers: Layers,
     /// For each input with old bases, a time at or before the expiration of the first.
     expirations: BTreeSet<(Instant, InputId)>,
+    /// Of the last start or merge. The manifest counts the retention of old bases from it.
+    change_time: Option<Instant>,
     pub records: RecordBuffer,
 }
 
 impl Catalog {
-    /// The time of the earlier process is unknown, so its old bases are kept for a whole `config.retention`. They were replaced
-    /// at least `config.old_base_interval` apart, so only the newest can be due for that. Frequent restarts would keep all others.
+    /// The time since the manifest's record is unknown, so it does not count toward the retention of old bases.
     pub fn add_found_input(&mut self, found: FoundInput, now: Instant, config: &StoreConfig) {
-        let interval_count = config.retention.div_duration_f64(config.old_base_interval).ceil() as usize;
-        let expired_count = found.old_bases.len().saturating_sub(interval_count.saturating_add(1));
-        let create_old_base = |(index, base)| {
-            let expires_at = if index < expired_count { now } else { now + config.retention };
-            OldBase { base, replaced_at: now, expires_at }
+        self.change_time = Some(now);
+        let create_old_base = |(base, retention_s): (Base, Option<u32>)| {
+            let retention = retention_s.map_or(config.retention, |seconds| Duration::from_secs(seconds.into()));
+            OldBase { base, replaced_at: now, expires_at: now + retention }
         };
-        let old_bases = Vec::from_iter(found.old_bases.into_iter().enumerate().map(create_old_base));
+        let old_bases = Vec::from_iter(found.old_bases.into_iter().map(create_old_base));
         self.expirations.extend(old_bases.first().map(|old| (old.expires_at, found.input)));
         let entry = Input { load_id: 0, schema: Schema::Found(found.format), base: found.base, old_bases };
         self.inputs.insert(found.input, entry);
@@ -237,6 +238,7 @@ impl Catalog {
         }
         let previous = std::mem::replace(&mut entry.base, base);
         let expires_at = now + config.retention;
+        self.change_time = Some(now);
         match entry.old_bases.last_mut() {
             _ if previous.version.last_change_position == entry.base.version.last_change_position => {}
             Some(last) if now < last.replaced_at + config.old_base_interval => last.expires_at = expires_at,
@@ -287,7 +289,10 @@ impl Catalog {
             return self.records.push_record(&Record::PutEmpty(input, entry.version));
         }
         let Some(entry) = self.inputs.get(&input) else { return };
-        let bases = entry.old_bases.iter().map(|old| &old.base).chain([&entry.base]);
+        let compute_retention_s =
+            |old: &OldBase| Some(old.expires_at.duration_since(self.change_time?).as_secs_f64().ceil() as u32);
+        let bases =
+            entry.old_bases.iter().map(|old| (&old.base, compute_retention_s(old))).chain([(&entry.base, None)]);
         let record = InputRecord::new(entry.get_format(), bases);
         self.records.push_record(&Record::Put(input, record));
     }

@@ -26,6 +26,8 @@ pub(crate) enum Record {
     Remove(InputId),
     /// An input whose only base has no rows.
     PutEmpty(InputId, BaseVersion),
+    /// Follows a `Put`, with the `BaseRecord::retention_s` of its bases.
+    Retentions(InputId, Vec<Option<u32>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +43,9 @@ pub(crate) struct InputRecord {
 pub(super) struct BaseRecord {
     pub version: BaseVersion,
     pub layer_indexes: Vec<usize>,
+    /// For how long an old base was still due when it was recorded.
+    #[serde(skip)]
+    pub retention_s: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,7 +113,8 @@ impl LayerRecord {
 }
 
 impl InputRecord {
-    pub fn new<'a>(format: &RowFormat, bases: impl Iterator<Item = &'a Base>) -> Self {
+    /// Each of `bases` has its `BaseRecord::retention_s`.
+    pub fn new<'a>(format: &RowFormat, bases: impl Iterator<Item = (&'a Base, Option<u32>)>) -> Self {
         let mut layers: Vec<&Arc<Layer>> = Vec::new();
         let mut find_index = |layer: &'a Arc<Layer>| {
             layers.iter().position(|known| Arc::ptr_eq(known, layer)).unwrap_or_else(|| {
@@ -116,7 +122,8 @@ impl InputRecord {
                 layers.len() - 1
             })
         };
-        let describe_base = |base: &'a Base| BaseRecord {
+        let describe_base = |(base, retention_s): (&'a Base, _)| BaseRecord {
+            retention_s,
             version: base.version,
             layer_indexes: base.layers.iter().map(&mut find_index).collect(),
         };
@@ -133,6 +140,11 @@ pub(crate) struct RecordBuffer(pub(super) Vec<u8>);
 impl RecordBuffer {
     pub fn push_record(&mut self, record: &Record) {
         self.0.extend(postcard::to_vec(record).expect("a record is serializable"));
+        if let Record::Put(input, InputRecord { bases, .. }) = record
+            && bases.len() > 1
+        {
+            self.push_record(&Record::Retentions(*input, bases.iter().map(|base| base.retention_s).collect()));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -213,13 +225,18 @@ impl ManifestContent {
     }
 
     fn apply_record(&mut self, record: Record) {
-        let (Record::Put(input, _) | Record::PutEmpty(input, _) | Record::Remove(input)) = record;
-        self.inputs.remove(&input);
-        self.empty_inputs.remove(&input);
+        if let Record::Put(input, _) | Record::PutEmpty(input, _) | Record::Remove(input) = record {
+            self.inputs.remove(&input);
+            self.empty_inputs.remove(&input);
+        }
         match record {
-            Record::Put(_, record) => _ = self.inputs.insert(input, record),
-            Record::PutEmpty(_, version) => _ = self.empty_inputs.insert(input, version),
+            Record::Put(input, record) => _ = self.inputs.insert(input, record),
+            Record::PutEmpty(input, version) => _ = self.empty_inputs.insert(input, version),
             Record::Remove(_) => {}
+            Record::Retentions(input, retentions_s) => {
+                let bases = self.inputs.get_mut(&input).into_iter().flat_map(|record| &mut record.bases);
+                bases.zip(retentions_s).for_each(|(base, retention_s)| base.retention_s = retention_s);
+            }
         }
     }
 }

@@ -34,15 +34,16 @@ pub(super) fn recover_inputs(identity: [u8; 16], context: JobContext<'_>) -> Rec
         let layers: Vec<_> = record.layers.iter().map(|layer| layer.restore_layer(&files).map(Arc::new)).collect();
         let restore_base = |base: &BaseRecord| {
             let layers = base.layer_indexes.iter().map(|&index| layers.get(index)?.clone()).collect::<Option<_>>()?;
-            Some(Base { version: base.version, layers })
+            Some((Base { version: base.version, layers }, base.retention_s))
         };
         // If the newest base is torn, the one before it only needs more changes from the log.
-        let mut old_bases: Vec<Base> = record.bases.iter().filter_map(restore_base).collect();
+        let mut old_bases: Vec<_> = record.bases.iter().filter_map(restore_base).collect();
         // The same holds if it has no proof, as in the middle of the changes that a rewind has discarded.
-        let proven_count = old_bases.iter().rposition(|base| base.version.proof.is_some()).map(|index| index + 1);
+        let proven_count = old_bases.iter().rposition(|(base, _)| base.version.proof.is_some()).map(|index| index + 1);
         old_bases.truncate(proven_count.unwrap_or(usize::MAX));
-        let Some(base) = old_bases.pop() else { continue };
-        let restored = InputRecord::new(&record.format, old_bases.iter().chain([&base]));
+        let Some((base, _)) = old_bases.pop() else { continue };
+        let bases = old_bases.iter().map(|(base, retention_s)| (base, *retention_s)).chain([(&base, None)]);
+        let restored = InputRecord::new(&record.format, bases);
         recovery.records.push_record(&Record::Put(input, restored));
         let format = formats.get(&record.format).cloned().unwrap_or_else(|| Arc::new(record.format));
         formats.insert(format.clone());

@@ -180,7 +180,6 @@ fn bound_the_old_bases_of_a_store_that_restarts_within_each_retention() {
 }
 
 #[test]
-#[should_panic(expected = "U44: a restart renews the retention of the newest old bases")]
 fn expire_the_old_bases_of_a_rarely_merged_input_across_restarts() {
     const MERGE_INTERVAL_S: u64 = 100;
     const RESTART_INTERVAL_S: u64 = 3 * MERGE_INTERVAL_S;
