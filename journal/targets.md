@@ -4,22 +4,22 @@
 
 ## Bugs
 
-"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG hold on a development build of `f1d7914d`,
-and the 6 of MEM on a release build of `274bb77e`. The others were run by the authors of the fixes.
-The new tests of the engines' memory were not run against the unfixed code.
+"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG held on a development build of `f1d7914d`. The 17 of PG held again on PostgreSQL 15 and 18 at `a1709edb`,
+the 21 of TOOL at `bf01a3ef`, and the 6 of MEM shortly before `392deaf4`. The others were run by the authors of the fixes. The new tests of the engines' memory were not run against the unfixed code.
 
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
 | --- | --- | --- | --- |
 | Leaks | LEAK1 to 5, 7 to 10, 12 to 15; U7, U20, U25, U27, N1101, N1102, E3 | LEAK6, LEAK11, U28, U29, E11 | |
-| Wrong answers | WRONG1, 2, 4 to 11; N1410; U5, by its documentation | WRONG3, E6 | A16b, A17, N302, U10 |
-| Memory | MEM1 to 6, J1 to J3, U37, U45. U36 by its peak of 292 MiB, not in a cgroup. U24's cause, without a test of its own | U19, U38, U44 | U35 |
-| Source | PG2 to 7, 9, 10; U18, U40, U80 | PG1, PG8, PG11. N91, N22, K19, N874 and U21 cause no reset now, but still a copy | H23, H24, N151, U43, D2, D4 |
-| Time limits | TIME1, 2, 5, 6, 8, 9 | | Improved, but beyond their limits: TIME7, TIME10, U47, U48. Not begun: TIME3, TIME4, C5, U49 and the others of recovery |
-| Tools | TOOL1 to 11, 15, 17, 18, 21, 25 | TOOL16 | TOOL12 to 14, 19, 20, 22 to 24 |
+| Wrong answers | WRONG1 to 11; E6, N1410, T1704; U5, by its documentation | | A16b, A17, N302, U10 |
+| Memory | MEM1 to 6, J1 to J3, U35, U37, U44, U45. U36 by its peak of 294 MiB, not in a cgroup. U24's cause, without a test of its own | U19, U38 | |
+| Source | PG2 to 10, PG13; H23, N151, U18, U40, U43, U80, D2 | PG1, PG11, H24. N91, N22, K19, N874 and U21 cause no reset now, but still a copy | PG12, D4, N25, N562 |
+| Time limits | TIME1, 2, 4 to 6, 8, 9; U49, U50, U56, N200, N831, N852 | O1, N522, N761, TIME3 | Improved, but beyond their limits: TIME7, TIME10, U47, U48. Not attempted: C5, Q, U55, N471, N920 |
+| The log's disks | N811, N942, N943, L15, L16 | N103, before `finalize-upgrade` | N102 |
+| Tools | TOOL1 to 26; [the contradictions](contradictions.md) | U22: a claim that no query reads | U58 has no fix without a trigger in the database |
 
 Given up: [U13](bugs/U13-old-client-gets-rewound.md), since no server can change what an old client does with an unknown code.
 
-No expected failure shows T1001, T408's remainder, or the CPU time that remains of TIME7, TIME10, U47 and U48.
+No expected failure shows the CPU time that remains of TIME7, TIME10 and U47.
 
 ## Testers
 
@@ -27,25 +27,30 @@ Each was an independent model with its own checker. The first three tested the r
 
 | Part | Record | Fixed finds | Open finds |
 | --- | --- | --- | --- |
-| The core, under faults | 33M results, no wrong row | T1, T3, T5, T7 | T2, T4, T6 |
+| The core, under faults | 33M results, no wrong row | T1, T3 to T7. With a remainder: T2 | |
 | Connectors and clients | 711,000 results on PostgreSQL 15 and 18, no wrong row | T101 to T106 | |
-| The operator's tools | 354,000 results | T201, T202, T204 | T203 |
-| The fixes of clients and confirmations | | T301 to T304 | T305 |
-| The fixes of access: reading hidden rows | | T401, T403 to T407, T409. With remainders: T402, T408 | |
+| The operator's tools | 354,000 results | T201 to T204 | |
+| The fixes of clients and confirmations | | T301 to T304. With a remainder: T305 | |
+| The fixes of access: reading hidden rows | | T401 to T409 | |
 | The fixes of the source's waits and copies | 200,000 results | T501 to T504 | |
 | The fixes of memory | 42,000 results, no wrong row | T602 to T604. With a remainder: T601 | |
-| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701 to T703 | T704, T705 |
+| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701 to T703, T705 | T704 |
 | The fixes of locks, leases and T5 | 4,200 commits on PostgreSQL 15 and 18; 6,573 commits under clean stops, none lost | T801 | T802, a variant of H20 |
 | The last fixes of access, for 5 minutes | 160 comparisons of `check` | T903. With remainders: T901, T902 | |
-| The fixes of T601 to T604, for 10 minutes | 54,000 results, no wrong row | T1002 | T1001 |
+| The fixes of T601 to T604, for 10 minutes | 54,000 results, no wrong row | T1001, T1002 | |
 | The proof of guards, and schema files | An upgrade and a rollback; about 40 attempts to expose later columns | The leaks T1101, T1102 and T1105. With remainders: T1103, T1104 | |
-| Restarts, the engines' journal and their files | 571,000 results, no wrong row | With remainders: T1201, T1202 | |
+| Restarts, the engines' journal and their files | 571,000 results, no wrong row | T1201. With a remainder: T1202 | |
 | The write path and the source's socket | 217,000 results, no wrong row | T1301 | |
 | Standbys, moves and fetches, also beside the release | 730,000 results, and **one wrong answer** | T1401 | |
-| The dataflow, compressed rows and the finalization | 167,000 results, no wrong row | | T1501 |
+| The dataflow, compressed rows and the finalization | 167,000 results, no wrong row | T1501 | |
 | The fixes of T1401 and T1201, for 8 minutes | 87,000 results, no wrong row | | |
+| The core at `e8f9d4ea`, against the list of promises: 56 covered and 15 in part, without PostgreSQL and the clients | 1.1M results, no wrong row | T1701 to T1703; T1704, from a lead | |
+| The clients and PostgreSQL 15 and 18, at `e8f9d4ea` | 259,000 results, and **one leak** | T1801, T1802 | |
+| The operator's tools, the upgrade from the release, and the commands of the README and the guide | 1.3M results, no wrong row | T1901 to T1904 | |
+| Further columns, copies and routings | 2.2M results, no wrong row | T2001, T2003. With a remainder: T2004 | T2002 |
+| The fixes of the source and of guards | 18,000 results, and **two leaks** | T2301 to T2303 | |
 
-T1101, T1201, T1202, T1301, T1401 and parts of T1103 and T1104 were regressions of unreleased changes.
+T1101, T1201, T1202, T1301, T1401, T2001, T2303 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
 No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301 and N1410, or `76226b97`.
 
 Changed tests, and who checked them:
