@@ -44,7 +44,7 @@ Each was an independent model with its own checker. The first three tested the r
 | Standbys, moves and fetches, also beside the release | 730,000 results, and **one wrong answer** | T1401 | |
 | The dataflow, compressed rows and the finalization | 167,000 results, no wrong row | T1501 | |
 | The fixes of T1401 and T1201, for 8 minutes | 87,000 results, no wrong row | | |
-| The core at `e8f9d4ea`, against the list of promises: 56 covered and 15 in part, without PostgreSQL and the clients | 1.1M results, no wrong row | T1701 to T1703; T1704, from a lead | |
+| The core at `e8f9d4ea`, against the list of promises: 55 covered and 16 in part, without PostgreSQL and the clients | 1.1M results, no wrong row | T1701 to T1703; T1704, from a lead | |
 | The clients and PostgreSQL 15 and 18, at `e8f9d4ea` | 259,000 results, and **one leak** | T1801, T1802 | |
 | The operator's tools, the upgrade from the release, and the commands of the README and the guide | 1.3M results, no wrong row | T1901 to T1904 | |
 | Further columns, copies and routings | 2.2M results, no wrong row | T2001, T2003. With a remainder: T2004 | T2002 |

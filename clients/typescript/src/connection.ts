@@ -352,9 +352,9 @@ export class Connection {
   /** Browsers throttle the timers of a hidden tab, but not its messages. So heartbeats wake it for a short token. */
   #updateHeartbeats(attempt: Attempt): void {
     if (attempt.token === undefined || !attempt.liveness) return;
-    attempt.liveness.heartbeatIntervalMs = this.#getHeartbeatIntervalMs();
+    attempt.liveness.setHeartbeatInterval(this.#getHeartbeatIntervalMs());
     const hiddenIntervalMs = this.#tokens.getWakeIntervalMs() || HIDDEN_HEARTBEAT_INTERVAL_MS;
-    const intervalMs = attempt.liveness.heartbeatIntervalMs || hiddenIntervalMs;
+    const intervalMs = this.#getHeartbeatIntervalMs() || hiddenIntervalMs;
     if (intervalMs === attempt.requestedIntervalMs) return;
     attempt.requestedIntervalMs = intervalMs;
     this.sendMessage({ type: "heartbeat", interval_ms: intervalMs });

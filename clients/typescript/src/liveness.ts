@@ -21,10 +21,11 @@ const BYTES_PER_MS_MIN = 8;
 
 export class Liveness {
   /** 0 while the tab is hidden. */
-  heartbeatIntervalMs: number;
+  #heartbeatIntervalMs: number;
   readonly #roundCount: number;
   readonly #startTime = Date.now();
   #lastMessageTime = this.#startTime;
+  #intervalChangeTime = this.#startTime;
   /** The part of the messages that a heartbeat announced that has not arrived. */
   #announcedBytes = 0;
   /** Of the handshake or a probe, until the gateway responds. */
@@ -32,9 +33,14 @@ export class Liveness {
 
   /** Starts the timeout of the handshake. `roundCount` is how often all gateways have failed. */
   constructor(heartbeatIntervalMs: number, roundCount: number) {
-    this.heartbeatIntervalMs = heartbeatIntervalMs;
+    this.#heartbeatIntervalMs = heartbeatIntervalMs;
     this.#roundCount = roundCount;
     this.#request = { time: this.#startTime, initialTimeoutMs: HANDSHAKE_TIMEOUT_MS };
+  }
+
+  setHeartbeatInterval(intervalMs: number): void {
+    if (intervalMs !== this.#heartbeatIntervalMs) this.#intervalChangeTime = Date.now();
+    this.#heartbeatIntervalMs = intervalMs;
   }
 
   /** Records the end of the handshake, or a message. `nextBytes` is the member of a heartbeat. */
@@ -46,20 +52,21 @@ export class Liveness {
     this.#announcedBytes = Math.max(nextBytes ?? this.#announcedBytes, 0);
   }
 
-  isHeartbeatOverdue(): boolean {
-    const intervalMs = this.heartbeatIntervalMs;
+  isHeartbeatOverdue(startTime = this.#lastMessageTime): boolean {
+    const intervalMs = this.#heartbeatIntervalMs;
     const silenceMaxMs = intervalMs > 0 ? intervalMs + HEARTBEAT_TOLERANCE_MS : HIDDEN_SILENCE_MAX_MS;
-    return Date.now() - this.#lastMessageTime >= silenceMaxMs;
+    return Date.now() - startTime >= silenceMaxMs;
   }
 
-  /** Returns whether to try another gateway beside this one. An announced message explains a silence, and so does a slow network. */
+  /** Returns whether to try another gateway beside this one. An announced message, a slow network or a longer interval explains a silence. */
   isHedgeDue(): boolean {
-    return this.isHeartbeatOverdue() && this.#announcedBytes === 0 && this.#getTimeoutFactor(Date.now()) === 1;
+    const isOverdue = this.isHeartbeatOverdue(Math.max(this.#lastMessageTime, this.#intervalChangeTime));
+    return isOverdue && this.#announcedBytes === 0 && this.#getTimeoutFactor(Date.now()) === 1;
   }
 
   /** Returns whether to send a probe now, and starts its timeout if so. `isForced` ignores how short the silence is. */
   startProbe(isForced: boolean): boolean {
-    const intervalMs = this.heartbeatIntervalMs;
+    const intervalMs = this.#heartbeatIntervalMs;
     if (this.#request || (!isForced && !this.isHeartbeatOverdue())) return false;
     this.#request = { time: Date.now(), initialTimeoutMs: Math.min(PROBE_TIMEOUT_MS, intervalMs || Infinity) };
     return true;
@@ -76,7 +83,7 @@ export class Liveness {
     const { time, initialTimeoutMs } = this.#request;
     const factor = this.#getTimeoutFactor(time);
     const scaledMs =
-      this.heartbeatIntervalMs > 0 ? Math.min(initialTimeoutMs * factor, TIMEOUT_MAX_MS) : TIMEOUT_MAX_MS;
+      this.#heartbeatIntervalMs > 0 ? Math.min(initialTimeoutMs * factor, TIMEOUT_MAX_MS) : TIMEOUT_MAX_MS;
     const timeoutMs = scaledMs + Math.ceil(announcedBytes / BYTES_PER_MS_MIN);
     return Date.now() - time >= timeoutMs ? timeoutMs : undefined;
   }

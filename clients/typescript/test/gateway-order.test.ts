@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
 
-import { beforeEach, expect, test, vi } from "vitest";
+import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 
 import { buildChange, buildResult, createFakeClient } from "./support/fake-gateway.js";
 
@@ -167,4 +167,17 @@ test("a move to a frozen gateway continues with the next one after 1 s", async (
   const hedge = await acceptSocket();
   expect(hedge.creationTime - successor.creationTime).toBe(1_000);
   expect([socket.isClosed, successor.isClosed, results.at(-1)?.status]).toEqual([false, true, "live"]);
+});
+
+test("a quiet tab that is shown again probes its gateway, and starts no handshake", async () => {
+  const { socket, sockets } = await createLiveClient(listUrls(2));
+  const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
+  onTestFinished(() => visibility.mockRestore());
+  document.dispatchEvent(new Event("visibilitychange"));
+  await vi.advanceTimersByTimeAsync(20_000);
+  visibility.mockReturnValue("visible");
+  document.dispatchEvent(new Event("visibilitychange"));
+  await vi.advanceTimersByTimeAsync(1_000);
+  expect((await socket.takeMessages()).pop()).toMatchObject({ type: "refresh" });
+  expect(sockets).toEqual([socket]);
 });

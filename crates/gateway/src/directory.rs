@@ -66,6 +66,10 @@ impl Directory {
         }
     }
 
+    pub fn has_single_engine(&self) -> bool {
+        self.placement.get_members().len() == 1
+    }
+
     pub fn add_connection(&mut self, partition: PartitionId) {
         *self.connection_counts.entry(partition).or_default() += 1;
     }

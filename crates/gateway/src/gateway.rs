@@ -505,12 +505,14 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             let candidates = self.connections.iter().filter_map(|(id, connection)| {
                 let partition = connection.get_returning_partition(now)?;
                 let home_name = home_names.entry(partition).or_insert_with(|| directory.find_other_home(partition));
-                Some((id, partition, (*home_name)?))
+                Some((id, partition, home_name.filter(|_| connection.has_views_on_all_replicas(&self.services))?))
             });
             self.rebalancing.start_pass(candidates, self.connections.len(), now);
         }
         while let Some((id, home_name)) = self.rebalancing.take_due_move(now) {
-            if self.services.directory.list_peers().any(|peer| peer.node.name == home_name) {
+            if self.services.directory.list_peers().any(|peer| peer.node.name == home_name)
+                && self.connections.get(id).is_some_and(|it| it.has_views_on_all_replicas(&self.services))
+            {
                 self.serve_connection(id, |connection, services| connection.request_move(services, Some(&home_name)));
             }
         }

@@ -80,6 +80,12 @@ impl Connection {
         self.partition.filter(|_| now >= self.opened_at + age_min)
     }
 
+    /// Returns whether another gateway finds the tab's views on whichever replica it uses, so that a move computes none again.
+    pub fn has_views_on_all_replicas(&self, services: &Services) -> bool {
+        let mut cursors = self.iter_subscriptions().flat_map(|subscription| subscription.list_cursors());
+        services.directory.has_single_engine() || cursors.all(|id| services.engines.has_open_standby(id))
+    }
+
     /// Returns the partition that most of the first `requests` read.
     fn find_main_partition(&self, services: &Services, requests: &[SubscriptionRequest]) -> Option<PartitionId> {
         let claims = self.create_subscriber(services).claims;

@@ -386,6 +386,11 @@ impl Engines {
         self.views[self.cursors[id].get_view()].get_spec()
     }
 
+    pub fn has_open_standby(&self, id: CursorId) -> bool {
+        let standbys = self.views[self.cursors[id].get_view()].get_standbys();
+        standbys.iter().any(|standby| standby.state != views::StandbyState::Requested)
+    }
+
     pub fn get_client_handle(&self, id: CursorId) -> Option<Handle> {
         self.cursors[id].get_client_handle()
     }
