@@ -136,6 +136,11 @@ pub(super) fn finish_hedge(engines: &mut Engines, key: ViewKey, event: &ViewEven
         engines.views.close_hedge(&mut engines.links, key);
         return false;
     }
+    // A large answer begins with this event. The tabs that have the view would wait for all of it.
+    if matches!(event, ViewEvent::Withheld { .. }) && engines.get_readers(key).has_attached_cursor() {
+        engines.views.abandon_hedge(&mut engines.links, key);
+        return false;
+    }
     engines.get_readers(key).continue_on_hedge();
     engines.hedging.request_review();
     engines.metrics.moved_views.inc();

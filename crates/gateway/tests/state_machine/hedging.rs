@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Node;
 use livejoin_protocol::client::error_code;
-use livejoin_protocol::view::{Availability, AvailabilityReport, ViewResponse};
+use livejoin_protocol::view::{Availability, AvailabilityReport, ViewEvent, ViewResponse};
 
 use crate::harness::{Cluster, LIST_COUNT};
 
@@ -187,4 +187,22 @@ fn keep_the_original_when_the_link_of_its_hedge_closes() {
     cluster.engines.iter_mut().enumerate().for_each(|(index, engine)| engine.is_down = index != route);
     cluster.run_for_ms(2000 - HEDGE_DURATION_MS);
     assert_live(&mut cluster, client);
+}
+
+#[test]
+fn keep_a_live_view_on_its_engine_when_a_hedge_has_a_large_answer() {
+    let (mut cluster, route) = start_cluster();
+    let first_client = cluster.add_client(&[("items", 0)]);
+    cluster.run_for_ms(300);
+    set_fetch_durations(&mut cluster, |index| if index == route { 3000 } else { 10_000 });
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.run_for_ms(HEDGE_DURATION_MS);
+    let mut links = cluster.network.links.values_mut();
+    let link = links.find(|it| it.engine_index != route && !it.fetches.is_empty()).expect("the fetch is hedged");
+    link.events.push(ViewEvent::Withheld { view: link.fetches[0].view });
+    cluster.run_for_ms(1000);
+    assert_live(&mut cluster, first_client);
+    cluster.run_for_ms(1500);
+    assert_live(&mut cluster, client);
+    assert_eq!((cluster.find_serving_engine(0), cluster.metrics.hedged_fetches.get()), (route, 1));
 }

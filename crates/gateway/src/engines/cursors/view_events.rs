@@ -149,6 +149,10 @@ impl ViewReaders<'_> {
         detached_cursors.into_iter().for_each(|id| self.table.resume_cursor(&mut self.context, id));
     }
 
+    pub fn has_attached_cursor(&self) -> bool {
+        self.list_cursors().into_iter().any(|id| matches!(self.table[id].state, CursorState::Attached { .. }))
+    }
+
     /// Detaches and returns the cursors that depend on the view's opening, except those of the fetch `kept_request_id`.
     fn detach_cursors(&mut self, kept_request_id: Option<u64>) -> Vec<CursorId> {
         let mut detached_cursors = Vec::new();

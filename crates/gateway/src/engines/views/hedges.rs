@@ -22,6 +22,8 @@ pub enum HedgeState {
     AwaitingStandby,
     /// The engine knows it as a view with this id, and the link lists it.
     Sent(ViewId),
+    /// Its answer was refused, as that of a further one would be.
+    Abandoned,
 }
 
 impl View {
@@ -72,6 +74,13 @@ impl ViewTable {
             links[link].hedges.remove(&id);
             links[link].close_view(id);
         }
+    }
+
+    /// Closes the view's hedge, and prevents a further one for the same fetch.
+    pub fn abandon_hedge(&mut self, links: &mut LinkSet, key: ViewKey) {
+        let hedge = self.hedges[&key];
+        self.close_hedge(links, key);
+        self.hedges.insert(key, Hedge { state: HedgeState::Abandoned, ..hedge });
     }
 
     /// Makes the sent hedge the view's opening. The view must have no attached cursor, and no fetch but the hedged one.

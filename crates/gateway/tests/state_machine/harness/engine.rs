@@ -71,7 +71,7 @@ pub struct MockLink {
     /// The outcome of each started fetch, by request id.
     fetch_failures: BTreeMap<u64, Option<EndCause>>,
     /// Events to send in the next batch, before the others.
-    events: Vec<ViewEvent>,
+    pub events: Vec<ViewEvent>,
     views: BTreeMap<ViewId, View>,
     promotions: Vec<Promotion>,
     awaited_versions: BTreeSet<Version>,
