@@ -12,3 +12,5 @@ Never skipping such a host was rejected: a standby that is listed first may refu
 **Test.** `stay_with_a_promoted_standby_that_refuses_logins_while_the_old_primary_runs`.
 
 **Cost.** After a refusal other than a full server, the stream stops until a login succeeds. During a reload the log names no timeline, so only the probe is protected.
+
+[T2302](T2302-slow-refusal-returns-to-a-former-primary.md) replaced the session's rule with one that depends on no refusal, and holds during a reload.

@@ -659,6 +659,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2002 | **open** | [a rewind to before a further column loads its input again](T2002-rewind-to-before-a-further-column.md) |
 | T2003 | fixed | [one unreadable value made a deploy's copy unequal](T2003-unreadable-value-makes-a-copy-unequal.md) |
 | T2004 | **partly fixed** | [an import during the load of a further column stalled unchanged queries](T2004-import-waits-for-a-widening.md) |
+| T2301 | fixed | [a rewind restored revoked access for a query without a guard](T2301-rewind-restores-access-without-a-guard.md) |
+| T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T2303 | fixed | [the fixes of E6 and T402 refused safe queries](T2303-safe-sums-and-views-are-refused.md) |
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |

@@ -11,7 +11,7 @@ and gateways count any version of a later timeline as newer than their last prob
 Keeping it and making every table wait was rejected: new tabs would get no result during the reload, and engines would rewind for nothing.
 
 A physical clone that has continued by logical replication has a revocation without its WAL, so that proof is wrong about its rows. After any rewind, the queries with a guard or a subscriber role
-therefore wait for the snapshot. A wait for such a commit is still answered with `rewound`.
+therefore waited for the snapshot, and since [T2301](T2301-rewind-restores-access-without-a-guard.md) all do. A wait for such a commit is still answered with `rewound`.
 
 **Tests.** `restore_no_deleted_row_during_the_reload_from_another_cluster` and `restore_no_revoked_access_during_the_reload_from_a_clone`.
 

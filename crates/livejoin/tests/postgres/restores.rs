@@ -615,28 +615,35 @@ fn restore_no_revoked_access_during_the_reload_from_a_clone() {
     ));
     let queries_sql = format!(
         "{QUERY};\n-- name: is_member\nSELECT 1 FROM members WHERE user_id = :jwt_sub;
-        \n-- name: guarded\n-- allow: is_member\n{QUERY}"
+        \n-- name: guarded\n-- allow: is_member\n{QUERY};
+        \n-- name: gated\nSELECT id FROM items WHERE EXISTS (SELECT 1 FROM members WHERE user_id = :jwt_sub);
+        \n-- name: shared\nSELECT id FROM items WHERE EXISTS (SELECT 1 FROM members)"
     );
     let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
     let recorder = Recorder::start(&cluster);
-    let run_guarded_query = || {
+    let run_query = |name: &str| {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
-        let request = request.bearer_auth(create_token()).json(&json!({"query": "guarded"}));
+        let request = request.bearer_auth(create_token()).json(&json!({"query": name}));
         block_on(async { request.send().await?.json::<Value>().await }).ok()
     };
     let copy = create_disk_copy(&database);
     database.execute("DELETE FROM members; INSERT INTO items VALUES (2, 1)");
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
-    let mut writer = None;
+    let (lost_version, mut writer) = (recorder.get_version(), None);
     cluster.kill_source(|| {
         promote_standby(&mut database, copy);
         database.execute("DELETE FROM members");
         writer = Some(OpenTransaction::start(&database, "INSERT INTO items VALUES (3, 1)"));
     });
-    recorder.wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
-    assert_eq!(run_guarded_query().and_then(|response| response.get("rows").cloned()), None);
+    writer.as_mut().unwrap().wait_for_blocked_source(&cluster);
+    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
+    for name in ["guarded", "gated", "shared"] {
+        assert_eq!(run_query(name).and_then(|response| response.get("rows").cloned()), None, "{name}");
+    }
+    assert_eq!(recorder.get_rows(), [["1"], ["2"]]);
     writer.unwrap().commit();
     cluster.wait_until("the query is forbidden", || {
-        run_guarded_query().is_some_and(|response| response["error"]["code"] == "forbidden")
+        run_query("guarded").is_some_and(|response| response["error"]["code"] == "forbidden")
     });
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
 }

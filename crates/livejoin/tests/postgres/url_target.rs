@@ -4,6 +4,9 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
+use livejoin_runtime::ReservedPort;
+use livejoin_test_postgres::TestPostgres;
+
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
 use crate::database::{Database, query_integer, query_rows, query_text, try_connect};
 use crate::recorder::Recorder;
@@ -51,7 +54,7 @@ fn follow_the_url_to_a_promoted_standby_while_the_old_primary_runs() {
     let recorder = Recorder::start(&cluster);
 
     let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
-    let port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let port = ReservedPort::reserve(0).unwrap();
     standby.resume_on_port(port.get_address().port());
     standby.run_program("pg_ctl", &["promote"]);
     standby.connect().batch_execute("INSERT INTO items VALUES (2, 1)").unwrap();
@@ -127,7 +130,7 @@ fn stop_following_a_server_while_new_connections_fail() {
     let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
     let recorder = Recorder::start(&cluster);
 
-    let closed_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let closed_port = ReservedPort::reserve(0).unwrap();
     *target.lock().unwrap() = closed_port.get_address();
     cluster.wait_for_log_message("a new connection to PostgreSQL failed");
     database.execute("INSERT INTO items VALUES (2, 1)");
@@ -177,7 +180,7 @@ fn is_stream_paused_by_probes(cluster: &Cluster, silent_listener: &TcpListener) 
 #[test]
 fn keep_streaming_when_the_first_host_falls_silent() {
     let database = Database::start(SCHEMA);
-    let first_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let first_port = ReservedPort::reserve(0).unwrap();
     let hosts = format!("{},{}", first_port.get_address(), database.port.get_address());
     let cluster = Cluster::start(&format!("postgresql://postgres@{hosts}/postgres"), QUERY, SMALL_CLUSTER);
     cluster.wait_for_source("streaming");
@@ -191,7 +194,7 @@ fn stay_with_a_promoted_standby_that_refuses_logins_while_the_old_primary_runs()
         CREATE PUBLICATION livejoin FOR TABLE items"
     ));
     let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
-    let port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let port = ReservedPort::reserve(0).unwrap();
     standby.resume_on_port(port.get_address().port());
     standby.run_program("pg_ctl", &["promote"]);
     let mut client = standby.connect();
@@ -220,4 +223,73 @@ fn stay_with_a_promoted_standby_that_refuses_logins_while_the_old_primary_runs()
     client.batch_execute("ALTER ROLE source LOGIN; INSERT INTO items VALUES (5, 1)").unwrap();
     recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
     assert_eq!(recorder.get_reset_count(), 0);
+}
+
+/// Returns the running primary, its promoted standby with one further row, and the port of that.
+fn start_two_primaries() -> (Database, TestPostgres, ReservedPort) {
+    let database = Database::start(SCHEMA);
+    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
+    let port = ReservedPort::reserve(0).unwrap();
+    standby.resume_on_port(port.get_address().port());
+    standby.run_program("pg_ctl", &["promote"]);
+    standby.connect().batch_execute("INSERT INTO items VALUES (2, 1); CREATE ROLE source LOGIN SUPERUSER").unwrap();
+    database.execute("CREATE ROLE source LOGIN SUPERUSER");
+    (database, standby, port)
+}
+
+fn build_source_url(first_port: &ReservedPort, second_port: &ReservedPort) -> String {
+    let hosts = format!("{},{}", first_port.get_address(), second_port.get_address());
+    format!("postgresql://source@{hosts}/postgres?target_session_attrs=read-write")
+}
+
+#[test]
+fn stay_with_a_promoted_standby_whose_login_refusal_is_slow() {
+    let (database, standby, port) = start_two_primaries();
+    let cluster = Cluster::start(&build_source_url(&port, &database.port), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    let mut client = standby.connect();
+    for sql in ["ALTER SYSTEM SET pre_auth_delay = 1", "SELECT pg_reload_conf()", "ALTER ROLE source NOLOGIN"] {
+        client.batch_execute(sql).unwrap();
+    }
+    cluster.wait_for_log_message("so it is a former primary");
+    for sql in ["ALTER SYSTEM RESET pre_auth_delay", "SELECT pg_reload_conf()", "ALTER ROLE source LOGIN"] {
+        client.batch_execute(sql).unwrap();
+    }
+    client.batch_execute("INSERT INTO items VALUES (3, 1)").unwrap();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+    assert_eq!(recorder.get_reset_count(), 0);
+}
+
+#[test]
+fn refuse_a_former_primary_that_returns_as_the_first_host() {
+    let (database, standby, port) = start_two_primaries();
+    let mut former_client = database.server.connect();
+    former_client.batch_execute("ALTER ROLE source NOLOGIN").unwrap();
+    let cluster = Cluster::start(&build_source_url(&database.port, &port), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    former_client.batch_execute("ALTER ROLE source LOGIN").unwrap();
+    cluster.wait_for_log_message("so it is a former primary");
+    database.server.stop("fast");
+    let mut client = standby.connect();
+    client.batch_execute("INSERT INTO items VALUES (3, 1)").unwrap();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+    assert_eq!(recorder.get_reset_count(), 0);
+}
+
+#[test]
+fn refuse_a_former_primary_while_its_successor_is_down_during_a_reload() {
+    let (database, mut standby, port) = start_two_primaries();
+    let mut client = standby.connect();
+    client.batch_execute("ALTER ROLE source NOLOGIN").unwrap();
+    let cluster = Cluster::start(&build_source_url(&port, &database.port), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    // The reload waits for the open transaction.
+    client.batch_execute("ALTER ROLE source LOGIN; COMMIT; BEGIN; INSERT INTO items VALUES (3, 1)").unwrap();
+    let slot_sql = "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'";
+    let mut observer = standby.connect();
+    cluster.wait_until("the reload creates its slot", || query_integer(&mut observer, slot_sql) > 0);
+    standby.stop("immediate");
+    cluster.wait_for_log_message("so it is a former primary");
+    standby.resume_on_port(port.get_address().port());
+    recorder.wait_for_rows(&cluster, &query_rows(&mut standby.connect(), QUERY));
 }

@@ -90,8 +90,8 @@ impl fmt::Debug for PostgresUrl {
 pub(crate) struct Connection {
     wire: Wire,
     url: PostgresUrl,
-    /// Why the earlier hosts of `url` were skipped.
-    skipped_host_error: SourceError,
+    /// Why the earlier hosts of `url` were skipped, as far as they have responded. `None` if `url` has one host.
+    skipped_host_error: Option<SourceError>,
     /// `None` until the connection is set up.
     backend_pid: Option<u32>,
     confirmation: Confirmation,
@@ -136,12 +136,11 @@ impl Connection {
     /// Opens a connection for a few queries. WAL senders have a limit of their own, so one is usually free when an
     /// application has reached `max_connections`.
     pub async fn open_for_probe(url: &PostgresUrl) -> Result<Self> {
+        let is_full = |error: &SourceError| error.is_login_refused_with(TOO_MANY_CONNECTIONS);
         match Self::open_for_queries(url, PROBE_NAME).await {
-            Err(error) if error.is_login_refused_with(TOO_MANY_CONNECTIONS) => {
-                Self::open_for_replication(url, PROBE_NAME).await.map_err(|_| error)
-            }
+            Err(error) if is_full(&error) => Self::open_for_replication(url, PROBE_NAME).await.map_err(|_| error),
             // The full host may be the primary, and this one its predecessor.
-            Ok(connection) if connection.skipped_host_error.is_login_refused_with(TOO_MANY_CONNECTIONS) => {
+            Ok(connection) if connection.get_skipped_host_error().is_some_and(is_full) => {
                 Ok(Self::open_for_replication(url, PROBE_NAME).await.unwrap_or(connection))
             }
             result => result,
@@ -165,12 +164,13 @@ impl Connection {
         let settings =
             [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
         let settings = settings.map(|(name, value)| (name, value.to_owned()));
+        let has_several_hosts = parameters.hosts.len() > 1;
         let session = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
         let (wire, skipped_host_errors) = session.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,
             url: url.clone(),
-            skipped_host_error: SourceError::Setup(skipped_host_errors),
+            skipped_host_error: has_several_hosts.then_some(SourceError::Setup(skipped_host_errors)),
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
             lease: Lease::new(),
@@ -204,9 +204,9 @@ impl Connection {
         &self.url
     }
 
-    /// Returns the errors of the earlier hosts of the URL, if one of them runs and has refused the login.
-    pub fn find_skipped_refusal(&self) -> Option<&SourceError> {
-        Some(&self.skipped_host_error).filter(|error| error.is_login_refused())
+    /// Returns `None` if the URL has one host.
+    pub fn get_skipped_host_error(&self) -> Option<&SourceError> {
+        self.skipped_host_error.as_ref()
     }
 
     pub fn get_backend_pid(&self) -> u32 {

@@ -36,22 +36,24 @@ pub(super) async fn identify_server(replication: &mut Connection) -> Result<(Ser
     Ok((ServerIdentity { system_id, timeline }, get_lsn(&result, 2)?))
 }
 
-/// Refuses to return to a former primary only because an earlier host of the URL, which may be the current one, has answered
-/// with `skipped_refusal`.
+/// Refuses `server`, which `connection` has reached, if it is on an earlier timeline than `newest_server` and the URL has
+/// several hosts. Another of them may be the current primary, and no failure or delay of a host shows that it is not.
 pub(super) fn check_host_choice(
+    connection: &Connection,
     server: ServerIdentity,
-    followed_server: Option<FollowedServer>,
-    skipped_refusal: Option<String>,
+    newest_server: Option<ServerIdentity>,
 ) -> Result<()> {
-    match followed_server.map(|followed| followed.identity).zip(skipped_refusal) {
-        Some((old, refusal)) if server.system_id == old.system_id && server.timeline < old.timeline => {
-            Err(SourceError::Setup(format!(
-                "{refusal}\nThe next host has timeline {} instead of {}, so it is a former primary",
-                server.timeline, old.timeline
-            )))
-        }
-        _ => Ok(()),
-    }
+    let Some(newer) = newest_server.filter(|it| it.system_id == server.system_id && it.timeline > server.timeline)
+    else {
+        return Ok(());
+    };
+    let Some(skipped_host_error) = connection.get_skipped_host_error() else { return Ok(()) };
+    let message = format!(
+        "{skipped_host_error}\nThe URL leads to a host with timeline {} instead of {}, so it is a former primary. Stop \
+         that server, or, to reload from it, give the source a URL with no other host",
+        server.timeline, newer.timeline
+    );
+    Err(SourceError::Setup(message.trim_start().to_owned()))
 }
 
 /// Returns the proof that the stream has yet to give, or the reload that is needed instead.

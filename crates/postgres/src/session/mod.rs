@@ -146,9 +146,7 @@ async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut 
         retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
         retry.shadowing = ShadowingCheck::default();
     }
-    let skipped_refusal = control.find_skipped_refusal().map(ToString::to_string);
-    let replication =
-        open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), skipped_refusal, retry);
+    let replication = open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), retry);
     let (mut replication, wal_proof) = tokio::select! {
         result = replication => result?,
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
@@ -172,14 +170,13 @@ async fn open_replication(
     target: &Target,
     application_name: &str,
     slot: Option<&Slot>,
-    skipped_refusal: Option<String>,
     retry: &mut Retry,
 ) -> Result<(Connection, WalProof)> {
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
+    continuity::check_host_choice(&replication, server, handle.call(|ingest| ingest.get_newest_server()).await?)?;
     let followed_server = handle.call(|ingest| ingest.get_followed_server()).await?;
-    continuity::check_host_choice(server, followed_server, skipped_refusal)?;
     retry.initial_flush_lsn = flush_lsn;
     // Before the timeouts of physical replication, which a handover would only repeat.
     enable_statistics(&mut replication).await?;
@@ -272,7 +269,7 @@ async fn replicate_tables(
                 (mapping, sources.current, unpublished_ids) = (target, source, Ok(BTreeSet::new()));
             }
             let unpublished_ids = unpublished_ids?;
-            session.start_reload(reload, wal_proof).await?;
+            session.start_reload(reload, server, wal_proof).await?;
             // The file of a slot that was copied to a standby may have lost the catalog rows that decoding needs.
             let is_same_server = followed_server.is_some_and(|followed| followed.identity == server);
             let slot = SlotReplacement {

@@ -59,9 +59,9 @@ impl Session<'_> {
     }
 
     /// Forks the log, and claims the slot.
-    pub(super) async fn start_reload(&mut self, reload: Reload, proof: WalProof) -> Result<()> {
+    pub(super) async fn start_reload(&mut self, reload: Reload, server: ServerIdentity, proof: WalProof) -> Result<()> {
         self.handle.wait_until(|ingest| ingest.is_flushed()).await?;
-        self.handle.call(move |ingest| ingest.start_reload(&reload, proof)).await?;
+        self.handle.call(move |ingest| ingest.start_reload(&reload, server, proof)).await?;
         self.handle.wait_until(|ingest| ingest.is_flushed()).await?;
         let slot_name = self.config.slot_name.clone();
         self.handle.call(move |ingest| ingest.claim_slot(&slot_name)).await?;

@@ -205,7 +205,7 @@ impl Step<'_, '_> {
         let step = match step {
             ReloadStep::Fork(reload, proof) => {
                 self.connection.report_event(SessionEvent::ReloadStarted { head: self.ingest.get_version() });
-                self.ingest.start_reload(&reload, proof);
+                self.ingest.start_reload(&reload, self.get_server(), proof);
                 ReloadStep::ClaimSlot
             }
             ReloadStep::ClaimSlot => {

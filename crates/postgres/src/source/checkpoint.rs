@@ -46,6 +46,9 @@ pub(super) struct Origin {
     pub slot_name: Option<String>,
     /// `None` from the start of a reload to its end.
     pub snapshot: Option<Snapshot>,
+    /// The server that the newest attempt of an unfinished reload reads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reload_server: Option<ServerIdentity>,
     #[serde(default)]
     pub history: History,
     /// Every table that may have rows in the log.
@@ -79,6 +82,7 @@ impl Default for Origin {
             next_table_id: Schema::default().next_table_id,
             slot_name: None,
             snapshot: None,
+            reload_server: None,
             history: History::default(),
             stored_tables: Vec::new(),
             revisions: BTreeMap::new(),

@@ -380,6 +380,12 @@ impl Ingest<'_> {
         })
     }
 
+    /// Returns the server that the log follows, or is being reloaded from.
+    pub fn get_newest_server(&self) -> Option<ServerIdentity> {
+        let origin = &self.active.origin;
+        origin.snapshot.as_ref().map(|snapshot| snapshot.server).or(origin.reload_server)
+    }
+
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
     pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
         self.active.get_snapshot_mut().catalog_position = Some(WalPosition { timeline: server.timeline, lsn: 0 });

@@ -2,7 +2,7 @@
 //!
 //! 1. The log forks. A commit that the old timeline missed or lost can then never be reported as visible.
 //! 2. The snapshot is staged at the next positions, under table ids that no application names. Queries keep reading the
-//!    old tables, which is the database at the fork. An interruption leaves only rows that nothing reads.
+//!    old tables, or wait if the fork has discarded commits. An interruption leaves only rows that nothing reads.
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
@@ -26,20 +26,11 @@ use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
-use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, WaitReasons, add_query_waits, list_lookup_waits};
-
-/// Returns the waits of the queries with a guard or a policy after a rewind. A server that lacks a revocation's WAL may still
-/// have its effect, as a clone does that has continued by logical replication.
-fn list_access_waits(application: &Application) -> WaitReasons {
-    let has_subscriber_role = application.get_schema().definitions.subscriber.is_some();
-    let queries = application.list_queries().iter().filter(|query| query.name != MUTATION_QUERY_NAME);
-    let controlled_queries = queries.filter(|query| has_subscriber_role || query.guard.is_some());
-    controlled_queries.map(|query| (query.name.clone(), "its permissions are being reloaded")).collect()
-}
+use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits, list_lookup_waits};
 
 impl Ingest<'_> {
-    /// Forks the log. The caller waits for `is_flushed` before and after.
-    pub fn start_reload(&mut self, reload: &Reload, proof: WalProof) {
+    /// Forks the log for a snapshot of `server`. The caller waits for `is_flushed` before and after.
+    pub fn start_reload(&mut self, reload: &Reload, server: ServerIdentity, proof: WalProof) {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         let mut schema = self.get_deployed_schema();
@@ -52,6 +43,7 @@ impl Ingest<'_> {
         if let Some(anchor) = self.active.anchor.take() {
             self.active.past_anchors.add_anchor(anchor, head);
         }
+        self.active.origin.reload_server = Some(server);
         self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
         let has_forked = std::mem::replace(&mut self.active.has_forked, true);
@@ -60,12 +52,14 @@ impl Ingest<'_> {
         let position = snapshot.as_ref().zip(proof.divergence_lsn).map_or(head.position, |(snapshot, lsn)| {
             (lsn + snapshot.lsn_offset).max(proof.surviving_position).max(snapshot.position).min(head.position)
         });
-        if position < head.position {
-            add_query_waits(&mut schema, &deployed, list_access_waits(&deployed));
+        // No query reads rewound rows. A server that lacks a commit's WAL may still have its effect, as a clone does that has
+        // continued by logical replication, and any row may be one that grants access.
+        let is_rewound = position < head.position;
+        if is_rewound {
+            schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being reloaded".to_owned()));
         }
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
-            schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
             // That deploy may have changed the partition count, and the fork discards the rows in the new partitions.
             if schema.cluster_version >= 13 {
                 schema.waiting_queries.insert(MUTATION_QUERY_NAME.to_owned(), "its rows are being copied".to_owned());
@@ -73,7 +67,7 @@ impl Ingest<'_> {
             }
             let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
             self.deploy_application(application.expect("the queries were split before"), head.position + 1);
-        } else if may_lack_commits {
+        } else if may_lack_commits || is_rewound {
             // Gateways need the proof as soon as they know the fork. The files of a pending deploy are not stored yet.
             let application = deployed.replace_schema(schema);
             self.writer.add_deploy(self.environment, head.position + 1, application.encode().into());
@@ -265,6 +259,7 @@ impl Ingest<'_> {
         add_query_waits(&mut schema, &mapping.application, reasons);
         self.deploy_application(mapping.compile_application(schema), position);
         let origin = &mut self.active.origin;
+        origin.reload_server = None;
         origin.snapshot = Some(Snapshot {
             server,
             position,
