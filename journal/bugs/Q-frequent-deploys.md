@@ -17,10 +17,10 @@ previous context, or there was a fork or a position gap, no result is sent below
 An engine that reads several deploys in one poll now sends a context for each. The earlier ones are those that it would have sent had it polled after each deploy, so the
 gateway's rules are unchanged. It sends none for a deploy that a fork has followed, whose timelines it no longer has.
 
-**Remaining.** The stall, reported as `stale`, if rewinds keep arriving more often than an engine's lag.
+**Remaining.** The stall, reported as `stale`, if rewinds keep arriving more often than the lag of both replicas. The case of one lagging engine now passes, probably since the other answers its [overdue fetches](../hedged-fetches.md).
 
 **Tests.** `deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine`, `deliver_while_frequent_deploys_arrive_in_pairs` and
 `report_a_tab_as_stale_while_frequent_deploys_stall_it` in `crates/simulation`. The last now adds rewinds, since deploys alone no longer stall.
-Expected to fail: `deliver_while_forks_are_more_frequent_than_the_lag_of_an_engine`.
+`deliver_while_forks_are_more_frequent_than_the_lag_of_an_engine` was the expected failure. Now that is `deliver_while_forks_are_more_frequent_than_the_lag_of_both_engines`.
 
 **Cost.** One field in the link protocol, and 16 bytes per subscription. An engine that catches up sends each missed application to its gateways.

@@ -141,6 +141,15 @@ fn measure_stall_under_frequent_deploys(
     has_forks: bool,
     is_counted: fn(Option<StaleCause>) -> bool,
 ) -> Duration {
+    measure_stall_with_lagging_engines(1, batch_size, has_forks, is_counted)
+}
+
+fn measure_stall_with_lagging_engines(
+    lagging_count: usize,
+    batch_size: usize,
+    has_forks: bool,
+    is_counted: fn(Option<StaleCause>) -> bool,
+) -> Duration {
     let config = SimulationConfig { engine_count: 2, gateway_count: 1, tab_count: 4, ..Default::default() };
     let mut simulation = Simulation::new(config, 1);
     for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
@@ -153,7 +162,7 @@ fn measure_stall_under_frequent_deploys(
     // Each step is too short for the gateway to give up a link.
     for delay_ms in (50..=250).step_by(50) {
         let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
-        simulation.cluster.network.limit_links(engine, limits);
+        (engine..engine + lagging_count).for_each(|node| simulation.cluster.network.limit_links(node, limits));
         simulation.run_for(SECOND / 2);
     }
     let mut updates = vec![(None, Duration::ZERO); simulation.tabs.len()];
@@ -207,7 +216,16 @@ fn deliver_while_frequent_deploys_arrive_in_pairs() {
 }
 
 #[test]
-#[should_panic(expected = "Q: frequent forks stall the tabs of a lagging engine")]
+#[should_panic(expected = "Q: frequent forks stall the tabs of two lagging engines")]
+fn deliver_while_forks_are_more_frequent_than_the_lag_of_both_engines() {
+    let stall = measure_stall_with_lagging_engines(2, 2, true, |_| true);
+    assert!(
+        stall <= DELIVERY_DELAY_MAX + SECOND / 2,
+        "Q: frequent forks stall the tabs of two lagging engines: {stall:?}"
+    );
+}
+
+#[test]
 fn deliver_while_forks_are_more_frequent_than_the_lag_of_an_engine() {
     let stall = measure_stall_under_frequent_deploys(2, true, |_| true);
     assert!(
