@@ -6,6 +6,6 @@
 
 **Cause.** A rejection waits in memory for the next commit. A rewind restored the stored ones, but left that one, and the first commit of the new timeline stored it.
 
-**Fix.** A rewind drops the waiting rejections. No commit has followed them, so a second execution cannot reorder a pipeline.
+**Fix.** A rewind drops the waiting rejections. That alone caused [T2502](T2502-stream-continues-after-a-lost-rejection.md).
 
 **Test.** `forget_the_rejection_of_a_pipelined_transaction_whose_cause_a_rewind_has_discarded` in `crates/primary`.

@@ -57,6 +57,8 @@ pub(crate) struct Executor {
     pub buckets: KeyBuckets,
     /// By idempotency key: the rows of the pipelined transactions that were rejected since the last commit.
     unstored_rejections: BTreeMap<[u8; 16], Vec<u8>>,
+    /// The position that the newest rejection has followed, among those of streams that a rewind does not end by itself.
+    last_rejection_position: Option<u64>,
     version_row: Vec<u8>,
     suspended: Option<Progress>,
 }
@@ -104,6 +106,7 @@ impl Executor {
             write_set: WriteSet::default(),
             buckets: KeyBuckets::new(store, now),
             unstored_rejections: BTreeMap::new(),
+            last_rejection_position: None,
             version_row: Vec::new(),
             suspended: None,
         }
@@ -113,10 +116,12 @@ impl Executor {
         self.suspended.is_some()
     }
 
-    /// Forgets what it has derived from the commits that a rewind has discarded.
-    pub fn handle_rewind(&mut self) {
+    /// Forgets what it has derived from the commits above `position`. Returns whether that may include the rejection of an open
+    /// stream. Such a stream must end, since a resend would otherwise execute that transaction after its successors.
+    pub fn handle_rewind(&mut self, position: u64) -> bool {
         self.buckets.forget_copies();
-        self.unstored_rejections.clear();
+        let has_unstored_rejection = !std::mem::take(&mut self.unstored_rejections).is_empty();
+        self.last_rejection_position.take_if(|last| has_unstored_rejection || *last >= position).is_some()
     }
 
     /// Must be called at the start of each poll.
@@ -148,6 +153,9 @@ impl Executor {
             && context.schema.cluster_version >= 13
         {
             self.unstored_rejections.insert(request.key.0, request.encode_rejection(error));
+            if precondition.timeline.is_none() {
+                self.last_rejection_position = Some(version.position);
+            }
             if self.unstored_rejections.len() >= UNSTORED_REJECTION_COUNT_MAX {
                 context.writer.add_commit(version.position + 1);
                 self.update_system_rows(context, None, None);

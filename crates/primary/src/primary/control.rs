@@ -223,7 +223,9 @@ impl<Caller> Primary<Caller> {
     fn discard_commits(&mut self, environment: &dyn Environment, position: u64, previous_state: LogState) {
         if self.node.replica.can_restore(position) {
             self.node.replica.restore_position(position);
-            self.get_active_mut().executor.handle_rewind();
+            if self.get_active_mut().executor.handle_rewind(position) {
+                self.queue.fail_requests("a rewind has discarded the rejection of a pipelined transaction");
+            }
         } else {
             // The replica reads the fork record like a standby, and reloads the streams that it cannot restore.
             self.node.deactivate(previous_state, "this primary is reloading rows after a rewind");

@@ -233,6 +233,31 @@ fn forget_the_rejection_of_a_pipelined_transaction_whose_cause_a_rewind_has_disc
 }
 
 #[test]
+fn end_a_stream_whose_rejection_a_rewind_has_discarded() {
+    for (is_rejection_stored, is_rejection_discarded) in [(true, true), (false, true), (true, false)] {
+        let mut cluster = Cluster::start(6);
+        let primary_index = cluster.wait_for_active();
+        let mut surviving_version = cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+        let generation = cluster.primaries[primary_index].get_generation().ok();
+        let send_insert = |cluster: &mut Cluster, id| {
+            let transaction = json!({"operations": [create_insert(id, 2)], "idempotency_key": format!("insert-{id}")});
+            let request = create_commit(&transaction, Precondition { timeline: None, generation });
+            cluster.execute_request(request).map(drop).map_err(|error| error.get_code().to_owned())
+        };
+        assert_eq!(send_insert(&mut cluster, 1), Err("duplicate_key".to_owned()));
+        if is_rejection_stored {
+            let storing_version = cluster.commit_operations(&[create_insert(2, 1)]).unwrap();
+            if !is_rejection_discarded {
+                surviving_version = storing_version;
+            }
+        }
+        cluster.rewind_log(surviving_version.timeline, surviving_version.position).unwrap();
+        let expected = if is_rejection_discarded { Err("unavailable".to_owned()) } else { Ok(()) };
+        assert_eq!(send_insert(&mut cluster, 3), expected, "{is_rejection_stored}, {is_rejection_discarded}");
+    }
+}
+
+#[test]
 fn refuse_a_reused_key_and_members_that_would_be_ignored() {
     let mut cluster = Cluster::start(8);
     let mut commit_json = |json: &'static str| {
