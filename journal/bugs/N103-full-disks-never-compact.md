@@ -31,3 +31,5 @@ would need snapshots of a part of the keys, in files, loads and copies. That was
 
 **Closed** by [merges that free their input](../incremental-merges.md), which replace the reserve above. The expected failure
 `continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks` is now a test.
+
+**Open before `finalize-upgrade`,** since cluster version 12 has no manifests. The expected failure is `continue_without_space_for_a_second_copy_of_a_stream_before_the_upgrade_is_finalized` in `crates/log`.

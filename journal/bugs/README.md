@@ -201,7 +201,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
 | N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
 | N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
-| N103 | fixed | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
+| N103 | **partly fixed** | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
 | N104 | fixed | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
 | N120 | fixed | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
 | N121 | fixed | [a shared count below a `LIMIT` made a bulk insert quadratic](N121-shared-count-below-limit.md) |
@@ -662,6 +662,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2301 | fixed | [a rewind restored revoked access for a query without a guard](T2301-rewind-restores-access-without-a-guard.md) |
 | T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
+| T2101 | fixed | [the repair of one data file filled the disk with duplicates](T2101-repair-duplicates-intact-parts.md) |
 | T2303 | fixed | [the fixes of E6 and T402 refused safe queries](T2303-safe-sums-and-views-are-refused.md) |
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |
 | T2501 | fixed | [a hedged first result stalled the tabs that had the view](T2501-hedge-stalls-live-tabs.md) |

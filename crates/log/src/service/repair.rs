@@ -15,7 +15,7 @@ use livejoin_protocol::replication::{CopyOutcome, Gap, ReplicationMessage};
 
 use crate::disk::JobHandle;
 use crate::replica::LogReplica;
-use crate::storage::{DataFile, Event, Sequence, get_first_id_after, is_image_intact};
+use crate::storage::{DataFile, Event, Sequence, get_first_id_after, is_image_intact, remove_duplicate_parts};
 use crate::{Lane, LogError};
 
 const FETCHED_ID_COUNT_MAX: usize = 4096;
@@ -59,6 +59,12 @@ enum CopyPhase {
     Receiving {
         request: CopyRequest,
         image: Vec<u8>,
+    },
+    /// The job is `remove_duplicate_parts`.
+    Deduplicating {
+        job: Option<JobHandle<Option<Vec<u8>>>>,
+        request: CopyRequest,
+        outcome: CopyOutcome,
     },
     AwaitingSpace {
         request: CopyRequest,
@@ -108,7 +114,10 @@ impl Repair {
             match &mut copy.phase {
                 CopyPhase::Refused => copy.phase = CopyPhase::Ready,
                 CopyPhase::AwaitingSpace { tick_count, .. } => *tick_count += 1,
-                CopyPhase::Ready | CopyPhase::Receiving { .. } | CopyPhase::Writing { .. } => {}
+                CopyPhase::Ready
+                | CopyPhase::Receiving { .. }
+                | CopyPhase::Deduplicating { .. }
+                | CopyPhase::Writing { .. } => {}
             }
         }
     }
@@ -233,7 +242,15 @@ impl Repair {
             return copy.advance_cursor(replica, outcome);
         }
         replica.metrics.copied_bytes.inc_by(image.len() as u64);
-        copy.phase = CopyPhase::AwaitingSpace { request, image, outcome, tick_count: 0 };
+        let local_blocks = replica.storage.list_overlapping_blocks(&image);
+        copy.phase = if local_blocks.is_empty() {
+            CopyPhase::AwaitingSpace { request, image, outcome, tick_count: 0 }
+        } else {
+            let job = replica
+                .storage
+                .submit_job(Lane::Load, move |file_system| remove_duplicate_parts(file_system, &image, &local_blocks));
+            CopyPhase::Deduplicating { job: Some(job), request, outcome }
+        };
     }
 
     /// Frees the old data of a copy that still lacks space after its wait, and then starts all copies again.
@@ -280,17 +297,21 @@ impl Repair {
                 CopyPhase::Receiving { request, .. } if !replica.peers.is_link_open(request.link) => {
                     copy.phase = CopyPhase::Ready
                 }
+                CopyPhase::Deduplicating { job, request, outcome } => {
+                    let Some(image) = JobHandle::take_result(job) else { continue };
+                    let (request, outcome) = (*request, *outcome);
+                    match image {
+                        None => copy.advance_cursor(replica, CopyOutcome::Unavailable),
+                        Some(image) if image.is_empty() => copy.finish_image(environment, replica, request, outcome),
+                        Some(image) => copy.phase = CopyPhase::AwaitingSpace { request, image, outcome, tick_count: 0 },
+                    }
+                }
                 CopyPhase::Writing { job, request, outcome } => {
                     let Some(file) = JobHandle::take_result(job).transpose()? else { continue };
                     let outcome = file.as_ref().map_or(CopyOutcome::Unavailable, |_| *outcome);
                     file.iter().for_each(|file| replica.storage.add_data_file(file));
-                    if outcome == CopyOutcome::Paused {
-                        let message = ReplicationMessage::ContinueCopy { request_id: request.id };
-                        environment.send_message(request.link, message.into());
-                        copy.phase = CopyPhase::Receiving { request: *request, image: Vec::new() };
-                    } else {
-                        copy.advance_cursor(replica, outcome);
-                    }
+                    let request = *request;
+                    copy.finish_image(environment, replica, request, outcome);
                 }
                 _ => {}
             }
@@ -310,6 +331,21 @@ impl ShardCopy {
 
     fn is_active(&self) -> bool {
         !matches!(self.phase, CopyPhase::Ready | CopyPhase::Refused)
+    }
+
+    fn finish_image(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &mut LogReplica,
+        request: CopyRequest,
+        outcome: CopyOutcome,
+    ) {
+        if outcome == CopyOutcome::Paused {
+            environment.send_message(request.link, ReplicationMessage::ContinueCopy { request_id: request.id }.into());
+            self.phase = CopyPhase::Receiving { request, image: Vec::new() };
+        } else {
+            self.advance_cursor(replica, outcome);
+        }
     }
 
     fn advance_cursor(&mut self, replica: &mut LogReplica, outcome: CopyOutcome) {

@@ -188,7 +188,7 @@ impl Block {
     }
 
     pub fn read_parts(&self, file_system: &dyn FileSystem) -> Result<Vec<StoredPart>, JobError> {
-        postcard::from_bytes(&self.read_content(file_system)?).map_err(|_| self.build_corruption_error())
+        decode_parts(&self.read_stored_bytes(file_system)?).ok_or_else(|| self.build_corruption_error())
     }
 
     fn build_corruption_error(&self) -> JobError {
@@ -199,6 +199,10 @@ impl Block {
     fn attach_error(&self, error: LogError) -> JobError {
         JobError { error, block: Some(Box::new(self.clone())) }
     }
+}
+
+pub fn decode_parts(stored_bytes: &[u8]) -> Option<Vec<StoredPart>> {
+    postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(stored_bytes).ok()?).ok()
 }
 
 pub fn format_data_file_name(number: u64) -> String {
@@ -245,7 +249,14 @@ impl DataFile {
         self.first_block_offset + self.headers.iter().map(|header| header.stored_bytes).sum::<u64>()
     }
 
-    fn parse(number: u64, bytes: &[u8]) -> Result<Self, LogError> {
+    /// Returns each block with its stored bytes. Requires that `image` is the intact content of this file.
+    pub(super) fn split_image<'a>(&'a self, image: &'a [u8]) -> impl Iterator<Item = (&'a BlockHeader, &'a [u8])> {
+        self.headers.iter().scan(&image[self.first_block_offset as usize..], |remainder, header| {
+            Some((header, remainder.split_off(..header.stored_bytes as usize).expect("the image is intact")))
+        })
+    }
+
+    pub(super) fn parse(number: u64, bytes: &[u8]) -> Result<Self, LogError> {
         let (headers, end_offset) = decode_frame(&format_data_file_name(number), bytes, 0, FILE_SEED)?;
         Ok(Self { number, first_block_offset: end_offset as u64, headers })
     }
@@ -302,9 +313,13 @@ impl DataFileBuilder {
     }
 
     pub fn copy_block(&mut self, file_system: &dyn FileSystem, block: &Block) -> Result<(), JobError> {
-        self.blocks.push(block.read_stored_bytes(file_system)?);
-        self.headers.push(block.header.clone());
+        self.add_stored_block(block.header.clone(), block.read_stored_bytes(file_system)?);
         Ok(())
+    }
+
+    pub(super) fn add_stored_block(&mut self, header: BlockHeader, stored_bytes: Vec<u8>) {
+        self.headers.push(header);
+        self.blocks.push(stored_bytes);
     }
 
     fn encode_headers(&self) -> Vec<u8> {

@@ -88,6 +88,53 @@ fn repair_an_unread_block_before_the_other_copies_are_lost() {
     }
 }
 
+/// Returns a cluster of three in which no part has expired, after server 2 has stopped and lost its second data file.
+fn start_with_lost_file(seed: u64) -> Cluster {
+    println!("seed {seed}");
+    let mut cluster = Cluster::start_with_config(seed, 3, |config| {
+        (config.flush_bytes, config.record_bytes_max) = (20_000, 10_000_000);
+        (config.retention, config.scrub_interval) = (NEVER, NEVER);
+    });
+    cluster.model.row_bytes_min = 600;
+    cluster.readers.iter_mut().for_each(|reader| reader.is_generating = false);
+    cluster.wait_for_commits(300);
+    cluster.stop_writers();
+    cluster.wait_until_ready();
+    cluster.hosts[2].disk.remove_file(&cluster.list_files(2, "data-")[1]).unwrap();
+    cluster
+}
+
+#[test]
+fn repair_a_lost_file_without_duplicating_the_intact_parts() {
+    for seed in get_seeds().step_by(4) {
+        let mut cluster = start_with_lost_file(seed);
+        cluster.crash_server(2);
+        let disk = cluster.hosts[2].disk.clone();
+        let used_bytes = disk.get_used_bytes();
+        disk.set_capacity((seed % 8 < 4).then_some(used_bytes * 3 / 2));
+        cluster.start_server(2).unwrap();
+        cluster.wait_until_ready();
+        let repaired_bytes = disk.get_used_bytes();
+        assert!(repaired_bytes < used_bytes * 5 / 4, "the repair grew {used_bytes} bytes to {repaired_bytes}");
+        disk.set_capacity(None);
+        cluster.crash_server(2);
+        cluster.start_server(2).unwrap();
+        resume_writers(&mut cluster);
+        cluster.verify_convergence();
+    }
+}
+
+#[test]
+fn repair_a_lost_file_while_an_overlapping_block_is_corrupt() {
+    let mut cluster = start_with_lost_file(1);
+    corrupt_stream(&cluster, 2, get_stream(1));
+    cluster.crash_server(2);
+    cluster.start_server(2).unwrap();
+    cluster.wait_until_ready();
+    resume_writers(&mut cluster);
+    cluster.verify_convergence();
+}
+
 #[test]
 fn rewrite_a_file_whose_list_of_blocks_is_corrupt() {
     let mut cluster = start_idle_cluster(1, 1, Duration::from_secs(2));

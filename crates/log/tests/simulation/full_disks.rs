@@ -165,3 +165,30 @@ fn keep_old_snapshots_while_the_third_replica_may_lack_their_rows() {
     cluster.paused_nodes.clear();
     verify_catch_up(&mut cluster, server);
 }
+
+/// Overwrites the rows of one stream, about 190 kB, on disks that have no space for a second copy of them.
+fn overwrite_large_stream(cluster_version: u8) {
+    let mut cluster = Cluster::start_with_config(1, 3, |config| {
+        config.flush_bytes = 40_000;
+        config.record_bytes_max = 10_000;
+        config.retention = Duration::from_secs(2);
+    });
+    cluster.model.cluster_version = Some(cluster_version);
+    cluster.model.row_bytes_min = 1000;
+    cluster.model.key_count = Some(u8::MAX);
+    cluster.model.busy_stream_count = Some(1);
+    cluster.readers.iter_mut().for_each(|reader| reader.is_generating = false);
+    cluster.hosts.iter().for_each(|host| host.disk.set_capacity(Some(400_000)));
+    assert!((0..4).all(|_| check_commit_progress(&mut cluster)), "N103: commits stop, since no merge fits");
+}
+
+#[test]
+fn continue_without_space_for_a_second_copy_of_a_stream() {
+    overwrite_large_stream(13);
+}
+
+#[test]
+#[should_panic(expected = "N103: commits stop")]
+fn continue_without_space_for_a_second_copy_of_a_stream_before_the_upgrade_is_finalized() {
+    overwrite_large_stream(12);
+}

@@ -43,6 +43,8 @@ pub struct Model {
     pub row_bytes_min: usize,
     /// If set, the other streams get no commits.
     pub busy_stream_count: Option<u32>,
+    /// The number of keys per stream, if not 40.
+    pub key_count: Option<u8>,
     /// Replaces the first application, whose first byte is above every real cluster version.
     pub cluster_version: Option<u8>,
 }
@@ -112,7 +114,13 @@ impl Model {
             let (first_index, stream_count) = (commits.len(), self.busy_stream_count.unwrap_or(STREAM_COUNT));
             for _ in 0..random.random_range(1..8) {
                 version.position += 1;
-                commits.push(Rc::new(generate_commit(random, version.position, stream_count, self.row_bytes_min)));
+                commits.push(Rc::new(generate_commit(
+                    random,
+                    version.position,
+                    stream_count,
+                    self.key_count.unwrap_or(40),
+                    self.row_bytes_min,
+                )));
             }
             parts = build_parts(random, previous.index + 1, &commits[first_index..]);
             let build_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
@@ -126,13 +134,19 @@ impl Model {
 }
 
 /// Low stream numbers are busier.
-fn generate_commit(random: &mut impl Rng, position: u64, stream_count: u32, row_bytes_min: usize) -> Commit {
+fn generate_commit(
+    random: &mut impl Rng,
+    position: u64,
+    stream_count: u32,
+    key_count: u8,
+    row_bytes_min: usize,
+) -> Commit {
     let number_max = random.random_range(0..stream_count);
     let stream = get_stream(random.random_range(0..=number_max));
     let row = random
         .random_ratio(3, 4)
         .then(|| (0..row_bytes_min as i32 + random.random_range(0..60)).map(|_| random.random()).collect());
-    Commit { position, stream, key: vec![random.random_range(0..40)], row }
+    Commit { position, stream, key: vec![random.random_range(0..key_count)], row }
 }
 
 /// Sometimes gives a stream several parts.
