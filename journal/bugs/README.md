@@ -663,6 +663,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T2101 | fixed | [the repair of one data file filled the disk with duplicates](T2101-repair-duplicates-intact-parts.md) |
+| T2102 | fixed | [a replaced log server stopped fetching parts that fitted](T2102-repair-flushes-a-large-file.md) |
 | T2303 | fixed | [the fixes of E6 and T402 refused safe queries](T2303-safe-sums-and-views-are-refused.md) |
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |
 | T2501 | fixed | [a hedged first result stalled the tabs that had the view](T2501-hedge-stalls-live-tabs.md) |

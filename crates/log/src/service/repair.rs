@@ -139,7 +139,10 @@ impl Repair {
 
     fn fetch_missing_parts(&mut self, environment: &mut dyn Environment, replica: &LogReplica) {
         self.fetch_links.retain(|link| replica.peers.is_link_open(*link));
-        if !self.fetch_links.is_empty() || replica.storage.is_flush_behind() {
+        if !self.fetch_links.is_empty()
+            || replica.storage.is_flush_behind()
+            || !replica.storage.has_memtable_capacity(0)
+        {
             return;
         }
         let Some(first_id) = self.next_id.take() else { return };
@@ -177,8 +180,9 @@ impl Repair {
         let mut parts: Vec<_> = parts.filter(|(id, _)| replica.storage.parts.is_part_missing(*id)).collect();
         let mut byte_count = 0;
         parts.retain(|(id, changes)| {
+            let has_capacity = replica.storage.has_memtable_capacity(byte_count);
             byte_count += changes.len();
-            replica.storage.may_store_missing_parts(byte_count, id.record_index, replica.get_state())
+            has_capacity && replica.storage.may_store_missing_parts(byte_count, id.record_index, replica.get_state())
         });
         if !parts.is_empty() && !replica.storage.is_full() {
             replica.metrics.repaired_parts.inc_by(parts.len() as u64);

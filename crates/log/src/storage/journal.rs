@@ -230,9 +230,14 @@ impl Journal {
         self.write_started_at.map_or(Duration::ZERO, |time| now - time)
     }
 
+    /// Returns whether a write is needed or in flight for an event that was not deferred.
+    pub fn has_urgent_events(&self) -> bool {
+        self.durable_sequence < self.urgent_sequence
+    }
+
     /// Returns whether a write is needed and none is in flight.
     pub fn is_write_due(&self) -> bool {
-        self.write.is_none() && self.durable_sequence < self.urgent_sequence
+        self.write.is_none() && self.has_urgent_events()
     }
 
     /// Requires `is_write_due`.

@@ -6,7 +6,20 @@ use livejoin_protocol::replication::Gap;
 use super::{Event, Storage};
 use crate::consensus::{RecordLog, ReplicatedState};
 
+/// With free space for this many flushes, the size of the largest file does not limit a repair.
+const AMPLE_FLUSH_COUNT: u64 = 32;
+
 impl Storage {
+    /// Returns whether a fetched part may follow `preceding_bytes` of others into the memtable. The reserve holds the largest
+    /// file, so a repair that outran the flushes of a small disk would take the space that it needs itself.
+    pub fn has_memtable_capacity(&self, preceding_bytes: usize) -> bool {
+        // Only a further journal write may start the flush.
+        let is_idle = self.flush.is_none() && self.prepared_flush.is_none() && !self.journal.has_urgent_events();
+        self.space.free_bytes >= AMPLE_FLUSH_COUNT * self.config.flush_bytes as u64
+            || self.parts.get_memtable_bytes() + preceding_bytes < self.config.flush_bytes
+            || (is_idle && (preceding_bytes as u64) < self.config.get_job_bytes())
+    }
+
     /// Returns whether `byte_count` further bytes leave the space that compaction needs.
     pub fn has_space_for_repair(&self, byte_count: usize) -> bool {
         self.space.free_bytes >= self.get_compaction_bytes_min() + 2 * byte_count as u64

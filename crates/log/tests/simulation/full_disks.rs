@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use livejoin_log::FileSystem;
+use livejoin_log::{FileSystem, MemoryDisk};
 use rand::Rng;
 
 use crate::cluster::Cluster;
 use crate::faults::get_seeds;
 use crate::model::get_stream;
+use crate::scenarios::restart_server;
 
 const CAPACITY_BYTES: usize = 130_000;
 
@@ -164,6 +165,29 @@ fn keep_old_snapshots_while_the_third_replica_may_lack_their_rows() {
     assert_eq!((list_blocks(&cluster).len(), cluster.get_failure(server)), (block_count, None));
     cluster.paused_nodes.clear();
     verify_catch_up(&mut cluster, server);
+}
+
+#[test]
+fn fetch_all_parts_to_an_empty_disk_that_they_fill_to_two_thirds() {
+    const FLUSH_BYTES: usize = 60_000;
+    for seed in get_seeds().step_by(4) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::start_with_config(seed, 3, |config| {
+            (config.flush_bytes, config.record_bytes_max) = (FLUSH_BYTES, 10_000_000);
+            config.retention = Duration::from_secs(3600);
+        });
+        cluster.model.row_bytes_min = 2000;
+        cluster.readers.iter_mut().for_each(|reader| reader.is_generating = false);
+        cluster.wait_for_commits(100);
+        cluster.stop_writers();
+        let disk = MemoryDisk::default();
+        disk.set_capacity(Some(cluster.hosts[2].disk.get_used_bytes() * 3 / 2));
+        restart_server(&mut cluster, 2, disk);
+        cluster.wait_until_ready();
+        let file_bytes_max = cluster.read_files(2, "data-").values().map(Vec::len).max().unwrap();
+        assert!(file_bytes_max < 2 * FLUSH_BYTES, "file_bytes_max={file_bytes_max}");
+        verify_catch_up(&mut cluster, 2);
+    }
 }
 
 /// Overwrites the rows of one stream, about 190 kB, on disks that have no space for a second copy of them.
