@@ -35,7 +35,7 @@ Four details decide whether that is exact:
 
 - An update that sets the further column to NULL looks unchanged beside an old row that lacks it. None is dropped during a widening.
 - A read at an older cursor recognizes an update's new row by its address, so the history gets the wider row too.
-- The old rows of the history are not widened. No hydration, evaluation or rewind may start below the end of the widening, and a rewind during it starts it again.
+- The old rows of the history are not widened. No hydration, evaluation or rewind may start below the end of the widening, and a rewind during it starts it again, [twice at most](bugs/T2403-rewinds-block-a-deploy.md).
 - Every deploy reduces an input's readable columns to those that it reads. A later copy may lack the others.
 
 **Equal copies** (`Table::equal_copies`). At a deploy's switch the source's new copy has the same rows as the old one, in the columns that were read. The application now says so, and an engine
@@ -72,6 +72,6 @@ board that reads no further column gave 1.3 s.
 - Operators keep the rows that they hold until those change, so such a row is in memory twice.
 - No merge of an input starts while it is replaced. Its changes wait in memory, and a bulk write meanwhile [suspends the replacement](bugs/T2004-import-waits-for-a-widening.md).
 - A deploy takes as long as the slowest engine's load. Of a smaller table, a query that reads the further column waits for its partition's load, and up to 2 s more while standbys there pass `V`.
-- A deploy that reads a further *table* still switches before the engines have it.
+- A deploy that reads a further *table*, or a table replicated, [still switches](bugs/T2402-deploy-switches-before-a-further-input.md) before the engines have it.
 - A rewind to before the end of a widening loads that input again.
 - A copy is not equal if a read column changes its type, if [a value is omitted](bugs/T2003-unreadable-value-makes-a-copy-unequal.md), or before `finalize-upgrade`. Its queries then wait for the load, as before.

@@ -31,6 +31,8 @@ const PAUSE_DURATION_MAX: Duration = Duration::from_millis(300);
 const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
 /// No replacement is suspended later than this after its first suspension. A deploy waits 20 s for its progress.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// After rewinds have cancelled this many attempts of a replacement, its input is reloaded, which no rewind cancels.
+const REWOUND_ATTEMPT_COUNT_MAX: u32 = 3;
 
 /// The states are in the order of their transitions. An engine without a store skips `Writing` and `AwaitingPlans`.
 enum ReplacementState {
@@ -66,6 +68,8 @@ struct Replacement {
 #[derive(Default)]
 pub(crate) struct Replacements {
     inputs: BTreeMap<InputId, Replacement>,
+    /// The attempts that rewinds have cancelled since the input's last replacement ended.
+    rewound_attempt_counts: BTreeMap<InputId, u32>,
     /// The size of all snapshots so far, from which a writer sees that its deploy makes progress.
     pub loaded_bytes: u64,
 }
@@ -118,7 +122,8 @@ impl EngineReplica {
         let mut free_count = count_max.saturating_sub(self.replacements.count_loading_inputs());
         while let Some(input) = self.inputs.pop_stale_input(free_count > 0) {
             free_count = free_count.saturating_sub(1);
-            if reader.is_input_loaded(input) {
+            let attempt_count = self.replacements.rewound_attempt_counts.get(&input).copied().unwrap_or(0);
+            if reader.is_input_loaded(input) && attempt_count < REWOUND_ATTEMPT_COUNT_MAX {
                 let layout = self.dataflow.get_stored_layout(input);
                 let replacement = Replacement {
                     layout,
@@ -128,6 +133,7 @@ impl EngineReplica {
                 };
                 self.replacements.inputs.entry(input).or_insert(replacement);
             } else {
+                self.replacements.rewound_attempt_counts.remove(&input);
                 reader.reload_input(input, InvalidationCause::Requested);
             }
         }
@@ -233,6 +239,7 @@ impl EngineReplica {
                 WideningOutcome::AwaitingRows => return None,
                 WideningOutcome::Finished => {
                     replacements.inputs.remove(&input);
+                    replacements.rewound_attempt_counts.remove(&input);
                     bases.iter_mut().for_each(|bases| bases.end_replacement(dataflow, input));
                     self.metrics.loaded_inputs.inc();
                     self.inputs.handle_input_loaded(input);
@@ -286,11 +293,19 @@ impl EngineReplica {
     /// Cancels the replacements whose version `fork` has discarded.
     pub fn cancel_discarded_replacements(&mut self, reader: &mut LogReader, fork: Version) {
         let is_discarded = |_, it: &Replacement| it.state.find_version().is_some_and(|it| it.position > fork.position);
-        self.replacements.list_inputs(is_discarded).into_iter().for_each(|it| self.requeue_replacement(reader, it));
+        self.replacements.list_inputs(is_discarded).into_iter().for_each(|it| self.requeue_after_rewind(reader, it));
+    }
+
+    /// Calls `requeue_replacement`, and counts the attempt that a rewind has cancelled.
+    pub fn requeue_after_rewind(&mut self, reader: &mut LogReader, input: InputId) {
+        if self.replacements.inputs.get(&input).is_some_and(|it| it.state.find_version().is_some()) {
+            *self.replacements.rewound_attempt_counts.entry(input).or_default() += 1;
+        }
+        self.requeue_replacement(reader, input);
     }
 
     /// Starts the replacement of `input` again later, if it has one.
-    pub fn requeue_replacement(&mut self, reader: &mut LogReader, input: InputId) {
+    fn requeue_replacement(&mut self, reader: &mut LogReader, input: InputId) {
         if self.cancel_replacement(reader, input) {
             self.inputs.handle_reload_cancelled(input);
         }

@@ -305,7 +305,7 @@ impl EngineReplica {
     }
 
     pub fn queue_rewind(&mut self, reader: &mut LogReader, input: InputId, range: VersionRange, now: Instant) {
-        self.requeue_replacement(reader, input);
+        self.requeue_after_rewind(reader, input);
         self.bases.iter_mut().for_each(|bases| bases.restart_journal(input, range.version));
         self.route_record(input, range, &[], RecordKind::Rewind, now);
     }

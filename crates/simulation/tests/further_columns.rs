@@ -119,6 +119,16 @@ fn keep_results_exact_across_rewinds() {
 }
 
 #[test]
+fn keep_results_exact_across_recurring_rewinds() {
+    check_deploy_with_fault(|simulation| {
+        for _ in 0..4 {
+            Injector::default().inject_fault(simulation, Fault::Rewind);
+            simulation.run_for(SECOND / 2);
+        }
+    });
+}
+
+#[test]
 fn keep_results_exact_across_restarts_of_the_engines() {
     check_deploy_with_fault(restart_engines);
 }

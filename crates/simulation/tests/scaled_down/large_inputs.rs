@@ -84,12 +84,65 @@ fn load_no_input_for_a_rewind_of_changes_that_its_base_contains() {
         simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
         simulation.run_for(5 * SECOND);
         assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
-        assert_eq!(metrics.loaded_inputs.get(), loaded_count);
-        assert!(metrics.adopted_bases.get() > adopted_count);
+        // The queries read the comments both partitioned and replicated, which makes two inputs.
+        assert_eq!((metrics.loaded_inputs.get(), metrics.adopted_bases.get()), (loaded_count, adopted_count + 2));
         simulation.verify_convergence();
         restart_engine(&mut simulation, false);
         simulation.verify_convergence();
     }
+}
+
+#[test]
+#[should_panic(expected = "T2401: a rewind to shortly after an import reads the import again")]
+fn deliver_in_time_after_a_rewind_to_shortly_after_an_import() {
+    let [control_delay, delay] = [20, 5].map(|gap_s| {
+        let (mut simulation, _) = start_beside_stored_comments(100, 1);
+        commit_operations(&mut simulation, (101..=2 * ROW_COUNT).map(|id| create_comment(id, 1)));
+        simulation.run_for(gap_s * SECOND);
+        let client = Client::open_view(&mut simulation, UserView { query: "comment_count", team_id: 0, user_id: 1 });
+        client.wait_for_answer(&mut simulation);
+        let engine = simulation.cluster.list_nodes(Role::Engine).start;
+        limit_engine_links(&mut simulation, engine);
+        measure_rewind(&mut simulation, &client, 100 * SECOND)
+    });
+    assert!(control_delay <= DELIVERY_DELAY_MAX, "{control_delay:?}");
+    assert!(
+        delay <= DELIVERY_DELAY_MAX,
+        "T2401: a rewind to shortly after an import reads the import again: {delay:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "T2402: a deploy switches before the engines have loaded a further input")]
+fn load_a_further_input_before_its_deploy() {
+    let [control_count, load_count] = ["estimate", "estimate, (SELECT max(id) FROM notes)"].map(|expression| {
+        let simulation =
+            &mut start_single_engine(SimulationConfig { approval_interval: Some(SECOND), ..Default::default() });
+        insert_issues(simulation, 1..=100, 0);
+        let request_deploy = |Simulation { cluster, writers, .. }: &mut Simulation, selected: &str| {
+            let mut source = Variant::default().create_source(1);
+            source.schema_sql +=
+                "ALTER TABLE issues ADD COLUMN estimate int; CREATE TABLE notes (id bigint PRIMARY KEY);";
+            source.queries_sql +=
+                &format!("\n-- name: changed\nSELECT {selected} FROM issues WHERE team_id = :team_id AND id <> :salt;");
+            let create_deploy =
+                || Request::Deploy { source: source.clone(), allowed_drops: Vec::new(), allow_breaking: true };
+            writers.send_control_request(cluster, create_deploy);
+        };
+        request_deploy(simulation, "id");
+        simulation.run_for(10 * SECOND);
+        simulation.cluster.config.approval_interval = Some(1000 * SECOND);
+        request_deploy(simulation, expression);
+        simulation.run_for(10 * SECOND);
+        let initial_load_count = simulation.cluster.engine_metrics.loaded_inputs.get();
+        simulation.cluster.config.approval_interval = Some(SECOND);
+        simulation.run_for(5 * SECOND);
+        Client::open_view(simulation, UserView { query: "changed", team_id: 0, user_id: 0 })
+            .wait_for_answer(simulation);
+        simulation.cluster.engine_metrics.loaded_inputs.get() - initial_load_count
+    });
+    assert_eq!(control_count, 0);
+    assert_eq!(load_count, 0, "T2402: a deploy switches before the engines have loaded a further input");
 }
 
 #[test]
@@ -138,11 +191,46 @@ fn count_stale_inputs(Simulation { cluster, .. }: &mut Simulation) -> u64 {
     cluster.get_status(cluster.list_nodes(Role::Engine).start)["stale_input_count"].as_u64().unwrap()
 }
 
+fn limit_engine_links(Simulation { cluster, .. }: &mut Simulation, engine: usize) {
+    cluster.network.limit_links(engine, LinkLimits { bytes_per_second: 50_000, extra_delay: Duration::ZERO });
+}
+
+/// Asserts that a slow load of a further column finishes despite `rewind_count` rewinds. Returns how many views have ended.
+fn count_views_ended_by_rewinds(rewind_count: i64) -> u64 {
+    let (simulation, _) = &mut start_load_of_further_column(limit_engine_links);
+    simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
+    let metrics = simulation.cluster.engine_metrics.clone();
+    let (loaded_count, ended_count) = (metrics.loaded_inputs.get(), metrics.invalidated_views.get());
+    for index in 0..30 {
+        simulation.run_for(2 * SECOND);
+        if index < rewind_count {
+            let Version { timeline, position } = simulation.history.get_head().point.version;
+            insert_issues(simulation, [100_000 + index], 0);
+            simulation.run_for(SECOND / 2);
+            simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+        }
+    }
+    assert_eq!(count_stale_inputs(simulation), 0, "T2403: each rewind starts the load of a further column again");
+    assert_eq!(metrics.loaded_inputs.get() - loaded_count, 2, "both inputs of the issues are loaded once");
+    metrics.invalidated_views.get() - ended_count
+}
+
+#[test]
+fn finish_the_load_of_a_further_column_while_rewinds_recur() {
+    assert_eq!(count_views_ended_by_rewinds(2), 0);
+    count_views_ended_by_rewinds(30);
+}
+
+#[test]
+#[should_panic(expected = "T2403: three rewinds during the load of a further column end unchanged views")]
+fn keep_unchanged_views_open_while_rewinds_recur() {
+    let ended_count = count_views_ended_by_rewinds(30);
+    assert_eq!(ended_count, 0, "T2403: three rewinds during the load of a further column end unchanged views");
+}
+
 /// Imports `batch_count` batches during a slow load of a further column. Returns whether the commit after each is delivered in time.
 fn is_import_delivered_in_time(batch_count: i64) -> bool {
-    let (simulation, client) = &mut start_load_of_further_column(|Simulation { cluster, .. }, engine| {
-        cluster.network.limit_links(engine, LinkLimits { bytes_per_second: 50_000, extra_delay: Duration::ZERO });
-    });
+    let (simulation, client) = &mut start_load_of_further_column(limit_engine_links);
     simulation.run_until_satisfied(|it| (count_stale_inputs(it) == 0).then(|| "no input is stale".to_owned()));
     let is_in_time = (1..=batch_count).map(|index| index * 100_000).all(|first_id| {
         insert_issues(simulation, first_id..first_id + 500, 1);
