@@ -49,9 +49,14 @@ Each was an independent model with its own checker. The first three tested the r
 | The operator's tools, the upgrade from the release, and the commands of the README and the guide | 1.3M results, no wrong row | T1901 to T1904 | |
 | Further columns, copies and routings | 2.2M results, no wrong row | T2001, T2003. With a remainder: T2004 | T2002 |
 | The fixes of the source and of guards | 18,000 results, and **two leaks** | T2301 to T2303 | |
+| The log's merges and repairs, and readers | 11,900 versions, no lost commit | T2101, T2102 | |
+| Restarts of engines, handshakes and returns | 139,000 results, no wrong row | T2201, T2202 | T2203, a cost without a broken promise; see the leads |
+| Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | T24XX |
+| Hedged fetches, paced deltas and rejections | 132,000 results, and **one removed row** | T2501, T2502 | |
 
-T1101, T1201, T1202, T1301, T1401, T2001, T2303 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
-No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301 and N1410, or `76226b97`.
+T1101, T1201, T1202, T1301, T1401, T2001, T2102, T2201, T2202, T2303, T2403, T2501, T2502 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
+No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301 and N1410, or `76226b97`. Nor has one run those of the demo, T1901 to T1904, U44's old bases, or any find from T2101 on.
+Their authors reran the finders' scripts.
 
 Changed tests, and who checked them:
 
@@ -59,10 +64,14 @@ Changed tests, and who checked them:
 - The mock engine's change is as strict, by the tester of the clients. The test of unreadable values had become weaker, and is strict again.
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
 - **Two tests of the store's costs are looser,** by two testers: a poll may answer 150 reads instead of 50, within the earlier bytes, and neighboring keys share one request. [The reasons](store-reads.md).
-- Testers read the other tests that the work on speed and guards changed, and found them as strict.
+- Testers read the other tests that the work on speed, guards, recovery and the source changed, and found them as strict, apart from assertions about deleted mechanisms.
+- **T1501's test is weaker,** by a tester: a process test with PostgreSQL replaced the deterministic one, and the simulated primary's wait for its gateways has none. Nor has `wait_for_loaded_columns`.
+- Six tests of the reader's deleted rules were replaced. A tester read only the names of their successors.
 
 A failure of `report_a_lost_commit_of_an_unpublished_table_as_rewound` on a contended host was [a race in `up`](bugs/Q-ready-without-an-active-writer.md), which is fixed.
 On that host, `keep_the_proof_of_an_interrupted_reload` once could not connect to its database for 10 s. The real-time tests now run one per two cores, with unchanged limits.
+
+`keep_guarantees_during_process_faults` once acknowledged commits 13 s after a fault, instead of 10. Another process was filling the disk then, and the nodes' logs show gaps of 1 to 3 s around their writes.
 
 ## Figures
 
@@ -92,12 +101,19 @@ so the cores of both builds exceed the earlier 2.6. No pair has measured the ste
 
 | Other figures | Required | Before | Now | Verdict | Method |
 | --- | --- | --- | --- | --- | --- |
-| TIME10: current again | 10 s | Not within 65 s | 24, 22 and 28 s with `e8f9d4ea` on an idle machine, each after the load had ended | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
+| TIME10: slowest delivery after the kill | 10 s | Not within 65 s; 24, 22 and 38 s with `e8f9d4ea` | 23, 23 and 44 s with `a4137640`, each after the load had ended | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
 | The highest commit rate of two engines | That of `0a24ba4` | Below it | Below it, in single runs on a shared machine | **Missed** | [Standbys](standby-partitions.md#the-highest-commit-rate) |
 | A PostgreSQL backlog across a veth pair: boards; normalized | Report; the goal is 60,000; 50,000 | 16,500 to 25,000; 14,100 to 15,500 | 51,000 to 53,000; 33,800 to 34,700 | Reported | [The walsender](walsender-queue.md) |
-| A pause of a busy engine, scaled down: its tabs; the others | 6 s; 2 s | Up to 7.4 s; 6.7 s | Up to 1.6 s; 1.2 s | Met there | [Standbys](standby-partitions.md#measurements) |
 
-The other promised time limits have not been measured again.
+### Promised time limits
+
+These are runs on one otherwise idle machine of 32 cores, with three seeds. The host took much CPU time in those marked †. **None has been repeated at full size.**
+
+| Scenario | Required | Released | Now | Verdict |
+| --- | --- | --- | --- | --- |
+| `pause-busy-engine --duration 40`: its tabs; the others | 6 s; 2 s | 1.8, 4.7†, 7.4 s; 1.8, 0.9†, 2.8 s | 1.4, 2.0, 1.0† s; 0.37, 0.25, 0.21† s, at `a4137640` | Met |
+| `commit-surge --duration 65`: current again | 10 s | 11.6 s | 2.6, 4.6, 12.7† s, at `a4137640` | Met in two of three |
+BENCH2
 
 ## What the fixes cost
 
@@ -105,6 +121,14 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 
 | Fix | Cost |
 | --- | --- |
+| The fixes of recovery, tools and the source, together | None at `peak` with scale 0.4, in three alternating pairs of `e8f9d4ea` and `a4137640`: 6.8 and 6.6 cores, a p99 of 5.6 ms in both, and 9.8 and 9.2 ms for acknowledgements. Opening took 8.9 and 9.4 s, within the spread |
+| [Further columns](further-columns.md) | A deploy waits for the slowest engine's load, and answers 1 to 2 s later |
+| [U49](bugs/U49-rolling-restart-moves-partitions.md), T6 | A removed engine's partitions have one replica for 30 s longer. An engine is ready at least 3 s later, and a last gateway stops 2 s later |
+| [Incremental merges](incremental-merges.md) | Log format 5. Under overwrites of one large stream, commit p99 rose from 41 to 79 ms on a shared machine, with overlapping ranges |
+| [Hedged fetches](hedged-fetches.md), [handshakes](bugs/U50-serial-handshakes.md) and [returns](bugs/U44-tabs-stay-away-from-home.md) | A slow resume can be evaluated twice. A slow handshake takes up to four sockets. Returns add up to a third to the churn |
+| N831, N852, T4 | Samples take about 3% of a saturated link. A view that saturates its gateway's link waits up to 40% longer |
+| LEAK6, T1802, U43 | 33 bytes per log record. Queries wait for the snapshot after a reload that rewinds. A backlog of large transactions delayed another table by 23.5 instead of 14.6 s, in one run |
+| T705 | A Python result after 2 s of quiet takes one more round trip |
 | Plans and names | Protocol 13. `finalize-upgrade` resets, once, every query that uses a view, function or policy. Some queries and schema files are [now refused](../CHANGELOG.md#now-refused) |
 | [Proven intervals](proven-intervals.md) | The check before a batch takes 3.4 instead of 2.2 ms with 24 dependencies. With row level security, an `ALTER` or `GRANT` makes a query wait until the source has caught up, and continuous DDL can starve a lagging one |
 | Errors | They show no values. The engine's log has them |
@@ -123,10 +147,17 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 ## Unfinished
 
 - **Speed.** [What stands in the way](full-size-after-speed.md#what-stands-in-the-way). Many changes were measured only together, or only on a shared machine, as their entries say. The normalized schema's views open no faster.
-- **Access.** The remainders of LEAK6, LEAK11, U28, U29, E11 and T402. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md).
-- **Memory.** U36's command has not run in a cgroup. [Two runs of 30 minutes](growth.md) did not level off: resumed tabs do not return to their gateway, so views grow by about 4% per reconnect, and the log servers' resident memory showed no plateau.
-- **Source.** H23, H24 and N151. The earlier PostgreSQL scripts and `deployment_cases.py` have not all run on versions 15 and 18. No recorded history has partitions, lossy failovers and deploys together.
-- **Leads without a test.** If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s instead of 2 to 3 s; none of the release's 17 did. Two engines that are terminated together drained for 20 to 30 s.
+- **Access.** The remainders of LEAK6, LEAK11, U28, U29 and E11. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md).
+- **Memory.** U36's command has not run in a cgroup. In [the last run of 30 minutes](growth.md#after-the-fixes), log servers and primaries still grew by 0.5 to 2% per cycle, and so did a restarted engine's disk, whose fix came later.
+  One of two runs with 64 MiB engines failed with 18 resets of lagging tabs across table rewrites.
+- **Source.** 26 of the 28 deployment cases hold on PostgreSQL 15, and 23 on 18. D4 fails; the others lack an extension here, or a path of the adapted script. The scenarios `postgres` and `postgres-failover` have their earlier size again (U79), and have not run at it.
+- **Recovery.** A crashed engine's views without a standby are rebuilt, which is CPU time (TIME10, C5). A deploy's changed views all open at once: unchanged queries then took 2.4 to 3.0 s on a shared machine.
+  By the code, a large log disk that a rebuild fills to within 200 MiB still waits for the horizon.
+  A log server is rebuilt one file at a time, which exceeded a simulation's limit in one seed.
+- **Leads without a test.** If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s; the simulation does not show it. An engine without room for a view that is routed to it stays half busy,
+  probably since its standby is requested again after each refusal (T2203). Each hedge that wins restarts the other resumes of its view. A burst of medium deltas over 20,000 views caused 5,293 fetches.
+  One of five log servers with an old disk once kept exiting with a full disk. A finished backup may hold the horizon for 30 s. Large transactions every 3 s kept a deploy's copy unfinished for 15 s.
+  The Python client returns the `double precision` value `1e23` as a `Decimal`. A hidden tab's token may expire if its function returns the same one.
   `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
-  The Python client has no timeout for its token function. No revision covers a renamed collation, or a reverted rename of an unread column without row level security.
-  `tcp_user_timeout` may end a healthy copy that waits 10 s for a slow log. With a multi-host URL, a full new primary may send the source back to the former one.
+  No revision covers a renamed collation, or a reverted rename of an unread column without row level security.
+  `tcp_user_timeout` may end a healthy copy that waits 10 s for a slow log.
