@@ -51,7 +51,7 @@ Each was an independent model with its own checker. The first three tested the r
 | The fixes of the source and of guards | 18,000 results, and **two leaks** | T2301 to T2303 | |
 | The log's merges and repairs, and readers | 11,900 versions, no lost commit | T2101, T2102 | |
 | Restarts of engines, handshakes and returns | 139,000 results, no wrong row | T2201, T2202 | T2203, a cost without a broken promise; see the leads |
-| Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | T24XX |
+| Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | With a remainder: T2403 | T2401, T2402 |
 | Hedged fetches, paced deltas and rejections | 132,000 results, and **one removed row** | T2501, T2502 | |
 
 T1101, T1201, T1202, T1301, T1401, T2001, T2102, T2201, T2202, T2303, T2403, T2501, T2502 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
