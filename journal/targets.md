@@ -66,6 +66,7 @@ Changed tests, and who checked them:
 - **Two tests of the store's costs are looser,** by two testers: a poll may answer 150 reads instead of 50, within the earlier bytes, and neighboring keys share one request. [The reasons](store-reads.md).
 - Testers read the other tests that the work on speed, guards, recovery and the source changed, and found them as strict, apart from assertions about deleted mechanisms.
 - **T1501's test is weaker,** by a tester: a process test with PostgreSQL replaced the deterministic one, and the simulated primary's wait for its gateways has none. Nor has `wait_for_loaded_columns`.
+- No tester has checked `restore_no_revoked_access_during_the_reload_from_a_clone`, which now expects no rows during the reload; the count of adopted bases in `large_inputs.rs`, which is 2 instead of 1; or TOOL12's replaced test.
 - Six tests of the reader's deleted rules were replaced. A tester read only the names of their successors.
 
 A failure of `report_a_lost_commit_of_an_unpublished_table_as_rewound` on a contended host was [a race in `up`](bugs/Q-ready-without-an-active-writer.md), which is fixed.
@@ -113,7 +114,6 @@ These are runs on one otherwise idle machine of 32 cores, with three seeds. The 
 | --- | --- | --- | --- | --- |
 | `pause-busy-engine --duration 40`: its tabs; the others | 6 s; 2 s | 1.8, 4.7†, 7.4 s; 1.8, 0.9†, 2.8 s | 1.4, 2.0, 1.0† s; 0.37, 0.25, 0.21† s, at `a4137640` | Met |
 | `commit-surge --duration 65`: current again | 10 s | 11.6 s | 2.6, 4.6, 12.7† s, at `a4137640` | Met in two of three |
-BENCH2
 
 ## What the fixes cost
 
@@ -127,7 +127,8 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 | [Incremental merges](incremental-merges.md) | Log format 5. Under overwrites of one large stream, commit p99 rose from 41 to 79 ms on a shared machine, with overlapping ranges |
 | [Hedged fetches](hedged-fetches.md), [handshakes](bugs/U50-serial-handshakes.md) and [returns](bugs/U44-tabs-stay-away-from-home.md) | A slow resume can be evaluated twice. A slow handshake takes up to four sockets. Returns add up to a third to the churn |
 | N831, N852, T4 | Samples take about 3% of a saturated link. A view that saturates its gateway's link waits up to 40% longer |
-| LEAK6, T1802, U43 | 33 bytes per log record. Queries wait for the snapshot after a reload that rewinds. A backlog of large transactions delayed another table by 23.5 instead of 14.6 s, in one run |
+| T1802, T2301, T2302 | After a failover of PostgreSQL that loses commits, every tab keeps its rows as `stale` until the snapshot ends, and gets its reset only then. A URL with several hosts never returns to an earlier timeline |
+| LEAK6, U43 | 33 bytes per log record. A backlog of large transactions delayed another table by 23.5 instead of 14.6 s, in one run |
 | T705 | A Python result after 2 s of quiet takes one more round trip |
 | Plans and names | Protocol 13. `finalize-upgrade` resets, once, every query that uses a view, function or policy. Some queries and schema files are [now refused](../CHANGELOG.md#now-refused) |
 | [Proven intervals](proven-intervals.md) | The check before a batch takes 3.4 instead of 2.2 ms with 24 dependencies. With row level security, an `ALTER` or `GRANT` makes a query wait until the source has caught up, and continuous DDL can starve a lagging one |
@@ -151,6 +152,7 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 - **Memory.** U36's command has not run in a cgroup. In [the last run of 30 minutes](growth.md#after-the-fixes), log servers and primaries still grew by 0.5 to 2% per cycle, and so did a restarted engine's disk, whose fix came later.
   One of two runs with 64 MiB engines failed with 18 resets of lagging tabs across table rewrites.
 - **Source.** 26 of the 28 deployment cases hold on PostgreSQL 15, and 23 on 18. D4 fails; the others lack an extension here, or a path of the adapted script. The scenarios `postgres` and `postgres-failover` have their earlier size again (U79), and have not run at it.
+  `scripts/postgres_history` has not run since T2301's fix, and may still expect results during a reload.
 - **Recovery.** A crashed engine's views without a standby are rebuilt, which is CPU time (TIME10, C5). A deploy's changed views all open at once: unchanged queries then took 2.4 to 3.0 s on a shared machine.
   By the code, a large log disk that a rebuild fills to within 200 MiB still waits for the horizon.
   A log server is rebuilt one file at a time, which exceeded a simulation's limit in one seed.
