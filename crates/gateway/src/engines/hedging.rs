@@ -136,8 +136,11 @@ pub(super) fn finish_hedge(engines: &mut Engines, key: ViewKey, event: &ViewEven
         engines.views.close_hedge(&mut engines.links, key);
         return false;
     }
-    // A large answer begins with this event. The tabs that have the view would wait for all of it.
-    if matches!(event, ViewEvent::Withheld { .. }) && engines.get_readers(key).has_attached_cursor() {
+    let is_first_result =
+        engines.views.find_hedge(key).is_some_and(|it| engines.views[key].is_first_result(it.request_id));
+    // A large first result begins with this event. The tabs that have the view would wait for all of it.
+    if is_first_result && matches!(event, ViewEvent::Withheld { .. }) && engines.get_readers(key).has_attached_cursor()
+    {
         engines.views.abandon_hedge(&mut engines.links, key);
         return false;
     }
