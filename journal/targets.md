@@ -4,7 +4,7 @@
 
 ## Bugs
 
-"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG held on a development build of `f1d7914d`. The 17 of PG held again on PostgreSQL 15 and 18 at `a1709edb`,
+"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG held on a development build of `f1d7914d`. At `07bf9623`, 59 scripts of LEAK, WRONG, PG and TIME held; one needs PostgreSQL 17, one could not start its database, and one of TIME was stopped before its end. The 17 of PG held on PostgreSQL 15 and 18 at `a1709edb`,
 the 21 of TOOL at `bf01a3ef`, and the 6 of MEM shortly before `392deaf4`. The others were run by the authors of the fixes. The new tests of the engines' memory were not run against the unfixed code.
 
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
@@ -114,6 +114,14 @@ These are runs on one otherwise idle machine of 32 cores, with three seeds. The 
 | --- | --- | --- | --- | --- |
 | `pause-busy-engine --duration 40`: its tabs; the others | 6 s; 2 s | 1.8, 4.7†, 7.4 s; 1.8, 0.9†, 2.8 s | 1.4, 2.0, 1.0† s; 0.37, 0.25, 0.21† s, at `a4137640` | Met |
 | `commit-surge --duration 65`: current again | 10 s | 11.6 s | 2.6, 4.6, 12.7† s, at `a4137640` | Met in two of three |
+| `freeze-zone`†: its tabs; new tabs | 10 s; 10 s | 6.0, 7.7, 8.0 s; 14.5, 13.8, 14.0 s, beside two other scenarios | 4.7, 4.6, 4.5 s; 5.5, 5.5, 5.4 s, at `b44c756e`, as are the following | Met |
+| `freeze-1-of-3`† | 1 s | 0.6 to 0.8 s | 0.57, 0.63, 0.55 s | Met |
+| A rewind; a failover of 2 s, at scale 0.25† | 2 s | Not run | 0.08, 0.04, 0.38 s; 0.09, 0.10, 0.14 s | Met |
+| A further column at scale 0.25†: unchanged queries, from a commit's arrival | 2 s | Not run | **3.3,** 1.2, 0.9 s. From the acknowledgement, at most 0.51 s | Met in two of three |
+| The same with PostgreSQL, at scale 0.05† | 2 s | 6 to 15 s | 0.17, 0.18, 0.18 s | Met |
+| `upgrade` from the release at scale 0.04, once, on a shared machine | 2 s | | 0.41 s, and one unexplained disconnect | Not settled |
+
+`rolling-restart` and `freeze-1-of-16` were not run. [Benchmarks](../docs/benchmarks.md#failures-and-upgrades) has the commands.
 
 ## What the fixes cost
 
