@@ -117,6 +117,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 
 - [Where the time goes at full size](full-size.md)
 - [Full size, after the work on reads, restarts and standbys](full-size-after-speed.md)
+- [Full size, after the round's fixes](full-size-verification.md)
 - [Does use level off under a steady load?](growth.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [The load generator and its checker](benchmark.md)
