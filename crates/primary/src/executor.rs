@@ -100,6 +100,11 @@ impl OpenCommit for Context<'_> {
     }
 }
 
+/// Only those of pipelines are stored. A primary of version 12 would not move their keys to the current bucket.
+fn stores_rejections(context: &Context<'_>, precondition: Precondition) -> bool {
+    precondition.generation.is_some() && context.schema.cluster_version >= 13
+}
+
 impl Executor {
     pub fn new(store: &RowStore, now: Instant) -> Self {
         Self {
@@ -135,6 +140,25 @@ impl Executor {
         transaction: &mut Transaction,
         precondition: Precondition,
     ) -> Execution {
+        let position = context.writer.get_version().position;
+        let execution = self.execute_or_replay(context, transaction, precondition);
+        // A replayed rejection counts too, since the commit that stored it is not known.
+        if matches!(execution, Execution::Rejected(_))
+            && transaction.get_prepared(context.schema).idempotency_key.is_some()
+            && stores_rejections(context, precondition)
+            && precondition.timeline.is_none()
+        {
+            self.last_rejection_position = Some(position);
+        }
+        execution
+    }
+
+    fn execute_or_replay(
+        &mut self,
+        context: &mut Context<'_>,
+        transaction: &mut Transaction,
+        precondition: Precondition,
+    ) -> Execution {
         let prepared = transaction.get_prepared(context.schema);
         if let Some(outcome) = prepared.idempotency_key.and_then(|request| request.find_outcome(context.store)) {
             return outcome.map_or_else(Execution::Rejected, Execution::Replayed);
@@ -147,15 +171,10 @@ impl Executor {
             Ok(operations) => self.commit_operations(context, operations, prepared.idempotency_key),
             Err(error) => Execution::Rejected(error.clone()),
         };
-        // A primary of version 12 would not move the key of a stored rejection to the current bucket.
         if let (Execution::Rejected(error), Some(request)) = (&execution, prepared.idempotency_key)
-            && precondition.generation.is_some()
-            && context.schema.cluster_version >= 13
+            && stores_rejections(context, precondition)
         {
             self.unstored_rejections.insert(request.key.0, request.encode_rejection(error));
-            if precondition.timeline.is_none() {
-                self.last_rejection_position = Some(version.position);
-            }
             if self.unstored_rejections.len() >= UNSTORED_REJECTION_COUNT_MAX {
                 context.writer.add_commit(version.position + 1);
                 self.update_system_rows(context, None, None);

@@ -258,6 +258,31 @@ fn end_a_stream_whose_rejection_a_rewind_has_discarded() {
 }
 
 #[test]
+fn end_a_stream_whose_replayed_rejection_a_rewind_has_discarded() {
+    let mut cluster = Cluster::start(6);
+    let send_insert = |cluster: &mut Cluster, generation, id| {
+        let transaction = json!({"operations": [create_insert(id, 2)], "idempotency_key": format!("insert-{id}")});
+        let request = create_commit(&transaction, Precondition { timeline: None, generation });
+        cluster.execute_request(request).map(drop).map_err(|error| error.get_code().to_owned())
+    };
+    let get_generation = |cluster: &mut Cluster| {
+        let primary_index = cluster.wait_for_active();
+        cluster.primaries[primary_index].get_generation().ok()
+    };
+    let surviving_version = cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    let generation = get_generation(&mut cluster);
+    assert_eq!(send_insert(&mut cluster, generation, 1), Err("duplicate_key".to_owned()));
+    cluster.commit_operations(&[create_insert(2, 1)]).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.execute_request(Request::StepDown).unwrap();
+
+    let generation = get_generation(&mut cluster);
+    assert_eq!(send_insert(&mut cluster, generation, 1), Err("duplicate_key".to_owned()));
+    cluster.rewind_log(surviving_version.timeline, surviving_version.position).unwrap();
+    assert_eq!(send_insert(&mut cluster, generation, 3), Err("unavailable".to_owned()));
+}
+
+#[test]
 fn refuse_a_reused_key_and_members_that_would_be_ignored() {
     let mut cluster = Cluster::start(8);
     let mut commit_json = |json: &'static str| {
