@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use livejoin_test_postgres::TestPostgres;
@@ -219,6 +219,12 @@ fn map_concurrently<T: Send, U: Send>(items: impl IntoIterator<Item = T>, functi
     })
 }
 
+/// Lets one test at a time run its cases. Together they would be 73 clusters, which starve the tests that start beside them.
+fn lock_case_runs() -> MutexGuard<'static, ()> {
+    static LOCK: Mutex<()> = Mutex::new(());
+    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// Returns once each of `cases` has its fault.
 fn start_cases(cases: Vec<Case>) -> (Vec<Fixture>, TestPostgres) {
     let settings = [
@@ -255,6 +261,7 @@ fn check_fast_shutdown(server: &TestPostgres) {
 }
 
 fn check_migrations(fault: Fault) {
+    let _guard = lock_case_runs();
     let (mut fixtures, _server) = start_cases(list_source_cases(fault));
     map_concurrently(&mut fixtures, |fixture| fixture.check_migration(true));
 }
@@ -316,12 +323,14 @@ fn alter_a_table_beside_a_paused_source_on_a_unix_socket() {
 
 #[test]
 fn shut_down_postgres_beside_a_paused_source() {
+    let _guard = lock_case_runs();
     let (_fixtures, server) = start_cases(list_source_cases(Fault::PauseSource));
     check_fast_shutdown(&server);
 }
 
 #[test]
 fn shut_down_postgres_beside_a_lost_source() {
+    let _guard = lock_case_runs();
     let (_fixtures, server) = start_cases(list_source_cases(Fault::DropTraffic));
     check_fast_shutdown(&server);
 }
@@ -329,6 +338,7 @@ fn shut_down_postgres_beside_a_lost_source() {
 /// The sources keep running, so the migrations end none of the waits of the shutdown.
 #[test]
 fn alter_a_table_and_shut_down_postgres_beside_a_log_that_stops_after_each_statement() {
+    let _guard = lock_case_runs();
     let (mut fixtures, server) = start_cases(list_source_cases(Fault::PauseLog));
     map_concurrently(&mut fixtures, |fixture| fixture.check_migration(false));
     check_fast_shutdown(&server);
@@ -338,6 +348,7 @@ fn alter_a_table_and_shut_down_postgres_beside_a_log_that_stops_after_each_state
 fn alter_a_table_and_shut_down_postgres_beside_a_full_log() {
     let create_case =
         |rows_sql, trigger_sql, statements| Case { rows_sql, trigger_sql, statements, fault: Fault::PauseLog };
+    let _guard = lock_case_runs();
     let (mut fixtures, server) = start_cases(vec![
         create_case(MANY_ROWS_SQL, DROP_SLOT_SQL, &["DECLARE snapshot"]),
         create_case(MANY_ROWS_SQL, COPY_SQL, &["DECLARE snapshot"]),

@@ -151,7 +151,11 @@ async fn record_subscription(url: &str, query: &str, recording: &Mutex<Recording
     let mut client = LiveClient::new(vec![url.to_owned()], create_token());
     let mut id = client.subscribe(query, &json!({}));
     loop {
-        let event = client.receive_update().await.unwrap();
+        let event = match client.receive_update().await {
+            // Only the timeout of the first handshake is returned. The wait for the first result has its own.
+            Err(error) if error.is::<tokio::time::error::Elapsed>() => continue,
+            result => result.unwrap(),
+        };
         if let ClientEvent::Error { id: Some(_), message, .. } = &event
             && recording.lock().is_ok_and(|recording| recording.is_error_expected(message))
         {
