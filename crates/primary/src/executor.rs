@@ -57,8 +57,9 @@ pub(crate) struct Executor {
     pub buckets: KeyBuckets,
     /// By idempotency key: the rows of the pipelined transactions that were rejected since the last commit.
     unstored_rejections: BTreeMap<[u8; 16], Vec<u8>>,
-    /// The position that the newest rejection has followed, among those of streams that a rewind does not end by itself.
-    last_rejection_position: Option<u64>,
+    /// Present once a stream that a rewind does not end by itself has had a rejection. No stored rejection of such a stream is
+    /// above this position.
+    rejection_position_max: Option<u64>,
     version_row: Vec<u8>,
     suspended: Option<Progress>,
 }
@@ -111,7 +112,7 @@ impl Executor {
             write_set: WriteSet::default(),
             buckets: KeyBuckets::new(store, now),
             unstored_rejections: BTreeMap::new(),
-            last_rejection_position: None,
+            rejection_position_max: None,
             version_row: Vec::new(),
             suspended: None,
         }
@@ -126,7 +127,7 @@ impl Executor {
     pub fn handle_rewind(&mut self, position: u64) -> bool {
         self.buckets.forget_copies();
         let has_unstored_rejection = !std::mem::take(&mut self.unstored_rejections).is_empty();
-        self.last_rejection_position.take_if(|last| has_unstored_rejection || *last >= position).is_some()
+        self.rejection_position_max.take_if(|max| has_unstored_rejection || *max > position).is_some()
     }
 
     /// Must be called at the start of each poll.
@@ -140,7 +141,6 @@ impl Executor {
         transaction: &mut Transaction,
         precondition: Precondition,
     ) -> Execution {
-        let position = context.writer.get_version().position;
         let execution = self.execute_or_replay(context, transaction, precondition);
         // A replayed rejection counts too, since the commit that stored it is not known.
         if matches!(execution, Execution::Rejected(_))
@@ -148,7 +148,7 @@ impl Executor {
             && stores_rejections(context, precondition)
             && precondition.timeline.is_none()
         {
-            self.last_rejection_position = Some(position);
+            self.rejection_position_max = Some(context.writer.get_version().position);
         }
         execution
     }
@@ -234,6 +234,11 @@ impl Executor {
     ) {
         let now = context.now;
         let mut key_count = usize::from(idempotency_key.is_some()) + usize::from(mutation_id.is_some());
+        if !self.unstored_rejections.is_empty()
+            && let Some(position_max) = &mut self.rejection_position_max
+        {
+            *position_max = context.writer.get_version().position;
+        }
         while let Some((key, row)) = self.unstored_rejections.pop_first() {
             if idempotency_key.is_none_or(|request| request.key.0 != key) {
                 self.buckets.write_key(context, &key, &row, now);
