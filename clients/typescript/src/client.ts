@@ -101,6 +101,8 @@ export class LiveClient {
   #state: ConnectionState = { status: "idle" };
   /** From `stale` until `current` or the end of the connection. */
   #reportedStaleness: Staleness | undefined;
+  /** Set while a `subscribed` or an `update` is being applied. */
+  #hasNewVersion = false;
   #isGatewaySilent = false;
   /** Set from a move until its rows have resumed or are stale. */
   #moveTimer: ReturnType<typeof setTimeout> | undefined;
@@ -127,6 +129,7 @@ export class LiveClient {
     this.#answerOrder = new AnswerOrder(this.#store.seenVersion);
     this.#mutations = new PendingMutations(this.#store, {
       finishChange: () => this.#finishChange(),
+      canConfirmCommits: () => this.#canConfirmCommits(),
       startRoundTrip: () => this.#sendDescribe(),
     });
     this.#suspension = suspension;
@@ -382,7 +385,16 @@ export class LiveClient {
   #applyBufferedMessages(): void {
     const messages = this.#resumeBuffer.takeMessages(this.#store.listResumingIds());
     for (const message of messages) this.#applyMessage(message);
-    if (messages.length > 0) this.#finishChange();
+    if (messages.length === 0) return;
+    this.#hasNewVersion = messages.some(({ type }) => type === "subscribed" || type === "update");
+    this.#finishChange();
+  }
+
+  /** A rewind that a stale connection has not reached yet may have discarded the version that it received earlier. */
+  #canConfirmCommits(): boolean {
+    if (this.#hasNewVersion) return true;
+    const isStale = this.#reportedStaleness !== undefined || this.#isGatewaySilent || this.#store.hasUnresumedRows;
+    return this.#state.status === "connected" && !isStale;
   }
 
   #applyMessage(message: ServerMessage): void {
@@ -464,6 +476,7 @@ export class LiveClient {
   #finishChange(): void {
     this.#mutations.advanceMutations();
     this.#sendRequests();
+    this.#hasNewVersion = false;
     this.#checkMove();
     this.#updateStaleness();
     this.#store.notifyListeners();
@@ -493,7 +506,9 @@ export class LiveClient {
     const canRequest = queue.isEmpty;
     if (canRequest) queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
     if (!this.#store.isResuming)
-      queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions(), canRequest));
+      queue.addRequests(
+        this.#waiters.advanceWaiters(this.#store.listHeldVersions(), this.#canConfirmCommits(), canRequest),
+      );
     for (const request of [...requests, ...queue.takeDueRequests()]) this.#connection.sendMessage(request);
   }
 }

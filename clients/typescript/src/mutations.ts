@@ -59,6 +59,7 @@ interface Mutation {
 interface MutationCallbacks {
   /** Must call `advanceMutations`, and notify the listeners. */
   readonly finishChange: () => void;
+  readonly canConfirmCommits: () => boolean;
   /** `handleRoundTripStart` must follow it, at the latest after the next connection opens. */
   readonly startRoundTrip: () => void;
 }
@@ -199,7 +200,8 @@ export class PendingMutations {
   }
 
   #isCommitProven({ provenTimeline }: Mutation): boolean {
-    return provenTimeline !== undefined && provenTimeline >= (this.#store.findKnownVersion()?.[0] ?? 0);
+    if (provenTimeline === undefined || !this.#callbacks.canConfirmCommits()) return false;
+    return provenTimeline >= (this.#store.findKnownVersion()?.[0] ?? 0);
   }
 
   #recordAbsence(mutation: Mutation, version: Version): void {

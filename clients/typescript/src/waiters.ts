@@ -72,20 +72,24 @@ export class VersionWaiters {
 
   /**
    * Resolves the waiters whose commits all results include, and with `canRequest` returns the requests for the others.
-   * `heldVersions` are those of the results that updates do not move.
+   * `heldVersions` are those of the results that updates do not move. Without `canConfirm`, the connection's version
+   * proves nothing, and a `sync` asks whether a commit below it has been discarded.
    */
-  advanceWaiters(heldVersions: readonly Version[], canRequest: boolean): ClientMessage[] {
+  advanceWaiters(heldVersions: readonly Version[], canConfirm: boolean, canRequest: boolean): ClientMessage[] {
     const [timeline] = this.#connectionVersion ?? [0];
     const unreachedVersions: Version[] = [];
+    const unconfirmedVersions: Version[] = [];
     const unprovenVersions: Version[] = [];
     for (const { version, settle } of this.#waiters) {
       if (!hasReached(this.#connectionVersion, version)) unreachedVersions.push(version);
       else if (heldVersions.some((held) => !hasReached(held, version) || held[0] > timeline)) continue;
-      else if (version[0] === timeline) settle();
-      else unprovenVersions.push(version);
+      else if (version[0] !== timeline) unprovenVersions.push(version);
+      else if (canConfirm) settle();
+      else unconfirmedVersions.push(version);
     }
     if (!canRequest) return [];
-    const versions = [...this.#requestUpdate(unreachedVersions), ...this.#startProbe(unprovenVersions)];
+    const awaitedVersions = unreachedVersions.length > 0 ? unreachedVersions : unconfirmedVersions;
+    const versions = [...this.#requestUpdate(awaitedVersions), ...this.#startProbe(unprovenVersions)];
     return versions.map((version) => ({ type: "sync", version }));
   }
 

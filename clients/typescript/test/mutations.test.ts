@@ -201,6 +201,21 @@ test.each([
   expect(call.outcome).toBe(expectedOutcome);
 });
 
+test.each<[string, Version, Partial<ResultDelta>]>([
+  ["saved", [1, 7], {}],
+  ["outcome_unknown", [2, 7], { delete: ["m1"] }],
+])("is %s only after a new version, if the connection is stale", async (expectedOutcome, version, change) => {
+  const { socket, call } = await startInsert();
+  socket.emitUpdate([1, 6], buildInsert("b"), buildCount(2), buildCommit(1, [1, 6]));
+  socket.emitMessage({ type: "stale", cause: "query", message: "" });
+  call.respond();
+  await runMicrotasks();
+  expect(call.outcome).toBe("pending");
+  socket.emitUpdate(version, { id: MUTATIONS_ID, ...change });
+  await runMicrotasks();
+  expect(call.outcome).toBe(expectedOutcome);
+});
+
 test("shows no edits if the gateway refuses the subscription", async () => {
   const { socket, states, insertValue } = await openList();
   insertValue("b");

@@ -45,6 +45,26 @@ test("the version of an earlier connection confirms no commit", async () => {
   expect(await outcome).toBe("rewound");
 });
 
+test("a stale connection confirms no commit by a version that it received earlier", async () => {
+  const { client, socket } = await createLiveClient();
+  socket.emitMessage({ type: "stale", cause: "query", message: "" });
+  const outcome = waitForOutcome(client, [1, 10]);
+  await answerSyncs(socket, 9);
+  expect(await outcome).toBe("rewound");
+});
+
+test.each([
+  ["an update", (socket: FakeSocket) => socket.emitUpdate([1, 11])],
+  ["current", (socket: FakeSocket) => socket.emitMessage({ type: "current" })],
+])("a stale connection confirms a commit with %s", async (_, emitProof) => {
+  const { client, socket } = await createLiveClient();
+  socket.emitMessage({ type: "stale", cause: "query", message: "" });
+  const outcome = waitForOutcome(client, [1, 10]);
+  await answerSyncs(socket, 10);
+  emitProof(socket);
+  expect(await outcome).toBe("resolved");
+});
+
 test("a commit that only the second of two rewinds discards is not confirmed", async () => {
   const { client, socket } = await createLiveClient();
   const outcome = waitForOutcome(client, [1, 12]);
