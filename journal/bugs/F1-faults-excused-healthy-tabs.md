@@ -18,8 +18,8 @@ asserts that the old check accepts the altered history. [The runs](../fault-sche
 acknowledgement, and a query is held to the rule of the tabs (`require_a_timely_acknowledgement_during_the_fault_of_an_engine_or_gateway`,
 `require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server`).
 
-**Limits.** Neither a one-shot query's event nor the benchmark's report names a gateway, so a fault of one excuses all of them.
+**Gateways.** Neither a one-shot query's event nor the benchmark's report named a gateway, so a fault of one still excused all of them. Now the event has its URL, and the report has each
+gateway's slowest delivery and disconnects per second (`require_an_answer_to_a_one_shot_query_during_the_fault_of_another_gateway`, the former expected failure, and
+`hold_the_tabs_of_a_healthy_gateway_to_their_limits_during_the_fault_of_another`). A resume's deliveries belong to no gateway, since its tab may have tried any. The disconnect before it does.
 
-**Cost.** None in the service.
-
-**Expected failure** for what remains: `require_an_answer_to_a_one_shot_query_during_the_fault_of_another_gateway`.
+**Cost.** None in the service. The history's format is 2, and the checker needs the report of a benchmark that has these fields.

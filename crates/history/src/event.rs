@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// `(timeline, position)`, ordered lexicographically.
 pub type Version = (u32, u64);
@@ -73,6 +73,7 @@ pub enum Event {
         response: Response,
     },
     QueryAnswered {
+        url: String,
         sent_time: f64,
         claims: Claims,
         request: Value,

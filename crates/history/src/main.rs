@@ -51,8 +51,12 @@ async fn main() -> Result<()> {
             };
             if let Some(path) = benchmark_report {
                 let benchmark = parse_file(&path, |text| Ok(serde_json::from_str(text)?))?;
-                let check_report = if strict { check_benchmark_strictly } else { check_benchmark };
-                check_report(&benchmark, get_recording_period(&entries)?, &faults, &mut report);
+                let recording_period = get_recording_period(&entries)?;
+                if strict {
+                    check_benchmark_strictly(&benchmark, recording_period, &faults, &mut report)?;
+                } else {
+                    check_benchmark(&benchmark, recording_period, &faults, &mut report);
+                }
             }
             println!("{}", serde_json::to_string_pretty(&report)?);
             ensure!(report.violations.is_empty(), "the run of {} violates a guarantee", history.display());

@@ -10,10 +10,15 @@ const DISCONNECTS: &str = "disconnect_count";
 
 /// Returns a report with a window of 200 s from Unix time 1,000, in which `value` replaces the field at `pointer`.
 fn build_report(pointer: &str, value: Value) -> Value {
-    let build_second = |time_s| json!({"time_s": time_s, "latency_ms": {"max": 50}, "ack_latency_ms": {"max": null}, "disconnect_count": 0});
+    let gateway = json!({"latency_max_ms": 50, "disconnect_count": 0});
+    let build_second = |time_s| {
+        json!({"time_s": time_s, "latency_ms": {"max": 50}, "ack_latency_ms": {"max": null}, "disconnect_count": 0,
+               "gateways": [gateway, gateway]})
+    };
     let mut report = json!({
         "start_unix_time": 1000, "failures": [], "verified_result_count": 9, "wrong_result_count": 0,
         "lost_commit_count": 0, "missing_delivery_count": 0, "unnecessary_reset_count": 0,
+        "gateway_urls": ["http://a:7400", "http://b:7400"],
         "series": (0..200).map(build_second).collect::<Value>(), "drain_series": [build_second(200)]});
     *report.pointer_mut(pointer).unwrap() = value;
     report
@@ -28,6 +33,16 @@ fn check_report(benchmark: Value, faults: &str) -> Report {
 
 fn list_violations(faults: &str, pointer: &str, value: Value) -> Vec<Guarantee> {
     check_report(build_report(pointer, value), faults).violations.into_keys().collect()
+}
+
+/// Returns the violations that only the strict check finds. The other check must find none.
+#[track_caller]
+fn list_strict_violations(benchmark: Value, faults: &str) -> Vec<Guarantee> {
+    assert!(check_report(benchmark.clone(), faults).violations.is_empty());
+    let mut report = Report::default();
+    let benchmark = serde_json::from_value(benchmark).unwrap();
+    check_benchmark_strictly(&benchmark, 1010.0..1190.0, &parse_faults(faults).unwrap(), &mut report).unwrap();
+    report.violations.into_keys().collect()
 }
 
 /// Each case is a second of the window, one of its fields, that field's value, and the expected violation.
@@ -147,12 +162,22 @@ fn excuse_tabs_in_the_strict_check_only_if_some_lack_healthy_nodes() {
         for (field, value, violation) in [(DELIVERY, 2_001, DeliveryDeadline), (DISCONNECTS, 1, Availability)] {
             let faults = format!("1050 1056 {nodes}");
             let benchmark = build_report(&format!("/series/54/{field}"), json!(value));
-            assert!(check_report(benchmark.clone(), &faults).violations.is_empty());
-            let mut report = Report::default();
-            let benchmark = serde_json::from_value(benchmark).unwrap();
-            check_benchmark_strictly(&benchmark, 1010.0..1190.0, &parse_faults(&faults).unwrap(), &mut report);
             let expected = if is_excused { vec![] } else { vec![violation] };
-            assert_eq!(Vec::from_iter(report.violations.into_keys()), expected, "{faults}");
+            assert_eq!(list_strict_violations(benchmark, &faults), expected, "{faults}");
+        }
+    }
+}
+
+#[test]
+fn hold_the_tabs_of_a_healthy_gateway_to_their_limits_during_the_fault_of_another() {
+    for (field, gateway_field, value, violation) in
+        [(DELIVERY, "latency_max_ms", 2_001, DeliveryDeadline), (DISCONNECTS, DISCONNECTS, 1, Availability)]
+    {
+        let mut benchmark = build_report(&format!("/series/54/{field}"), json!(value));
+        benchmark["series"][54]["gateways"][1][gateway_field] = json!(value);
+        for (nodes, expected) in [("gateway@a", vec![violation]), ("gateway@b", vec![]), ("log@a,log@c", vec![])] {
+            let faults = format!("1050 1056 nodes={nodes}");
+            assert_eq!(list_strict_violations(benchmark.clone(), &faults), expected, "{faults}");
         }
     }
 }

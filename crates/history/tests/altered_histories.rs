@@ -30,7 +30,7 @@ impl History {
 
     fn add_query(&mut self, label: &'static str, time: f64, team_id: i64, request: Value, body: Value) {
         let event = json!({"sent_time": time, "claims": {"team_id": team_id, "user_id": 0}, "request": request,
-                           "response": {"status": 200, "body": body}});
+                           "url": "http://a:7400/v1/query", "response": {"status": 200, "body": body}});
         self.add_event(label, time, json!({"query_answered": event}));
     }
 
@@ -94,7 +94,7 @@ fn build_history() -> History {
         |id| json!({"op": "insert", "table": "accounts", "row": {"id": id, "team_id": 0, "name": "", "balance": 0}});
     let member = json!({"op": "insert", "table": "members", "row": {"id": 1, "team_id": 0, "user_id": 0}});
 
-    history.add_event("", 0.0, json!({"started": {"format_version": 1, "unix_time": 0.0}}));
+    history.add_event("", 0.0, json!({"started": {"format_version": 2, "unix_time": 0.0}}));
     history.add_commit("", 1.0, 1, [1, 1], vec![build_account(1), build_account(2), member]);
     history.add_event("", 2.0, connected.clone());
     history.add_sent_message(2.0, json!({"type": "subscribe", "subscriptions": subscriptions}));
@@ -489,7 +489,6 @@ fn require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server() {
 }
 
 #[test]
-#[should_panic(expected = "F1: the fault of another gateway excuses a failed one-shot query")]
 fn require_an_answer_to_a_one_shot_query_during_the_fault_of_another_gateway() {
     let mut history = build_history();
     history.get_entry("query")["event"]["query_answered"]["response"] =

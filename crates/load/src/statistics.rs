@@ -225,6 +225,17 @@ define_mergeable! {
         first_result_latency_max: Maximum,
         disconnect_count: u64,
         reset_count: u64,
+        /// Indexed by gateway.
+        gateways: Vec<GatewayStatistics>,
+    }
+}
+
+define_mergeable! {
+    /// The events of one gateway's connections in one second.
+    GatewayStatistics {
+        /// The maximum of `latency` without the deliveries of resumes, which may have waited for any gateway.
+        latency_max: Maximum,
+        disconnect_count: u64,
     }
 }
 

@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 
+use anyhow::Result;
 use serde::Deserialize;
 
 use super::deadlines::{DELIVERY_LIMIT, Deadlines, RECOVERY_LIMIT};
 use super::faults::{Fault, list_benchmark_tab_intervals, list_writer_intervals};
+use super::parse_gateway_host;
 use super::report::{Guarantee, LateSecond, Report};
 
 /// The series rounds a latency up by at most this factor. A start time is computed without it, since the rounding of a
@@ -25,6 +27,7 @@ pub struct BenchmarkReport {
     lost_commit_count: u64,
     missing_delivery_count: u64,
     unnecessary_reset_count: u64,
+    gateway_urls: Vec<String>,
     series: Vec<Second>,
     drain_series: Vec<Second>,
 }
@@ -35,6 +38,23 @@ struct Second {
     latency_ms: Latencies,
     ack_latency_ms: Latencies,
     disconnect_count: u64,
+    /// In the order of `gateway_urls`.
+    gateways: Vec<GatewaySecond>,
+}
+
+/// The events of one gateway's connections. They omit the deliveries of resumes.
+#[derive(Deserialize)]
+struct GatewaySecond {
+    latency_max_ms: f64,
+    disconnect_count: u64,
+}
+
+struct BenchmarkDeadlines<'a> {
+    writers: Deadlines,
+    /// Of the totals of a second.
+    tabs: Deadlines,
+    /// In the strict check, each of `gateway_urls` with the deadlines of its tabs.
+    gateways: Vec<(&'a str, Deadlines)>,
 }
 
 #[derive(Deserialize)]
@@ -61,27 +81,41 @@ pub fn check_benchmark(
 ) {
     let tab_intervals: Vec<_> = faults.iter().map(Fault::get_benchmark_tab_interval).collect();
     let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
-    check_run(benchmark, recording_period, faults, &writer_intervals, &tab_intervals, report);
+    let deadlines = BenchmarkDeadlines {
+        writers: Deadlines::new(recording_period.start, &writer_intervals),
+        tabs: Deadlines::new(recording_period.start, &tab_intervals),
+        gateways: Vec::new(),
+    };
+    check_run(benchmark, recording_period, faults, &deadlines, report);
 }
 
-/// As `check_benchmark`, but the tabs are excused only while a gateway is unhealthy or the redundancy is exceeded, and
-/// the writers only while a log server or a primary is unhealthy.
+/// As `check_benchmark`, but a tab is excused only while its gateway is unhealthy or the redundancy is exceeded, and
+/// the writers only while a log server or a primary is unhealthy. A tab that resumes may have tried any gateway.
 pub fn check_benchmark_strictly(
     benchmark: &BenchmarkReport,
     recording_period: Range<f64>,
     faults: &[Fault],
     report: &mut Report,
-) {
-    let tab_intervals = list_benchmark_tab_intervals(faults);
-    check_run(benchmark, recording_period, faults, &list_writer_intervals(faults), &tab_intervals, report);
+) -> Result<()> {
+    let origin = recording_period.start;
+    let build_tab_deadlines = |host: Option<&str>| Deadlines::new(origin, &list_benchmark_tab_intervals(faults, host));
+    let mut deadlines = BenchmarkDeadlines {
+        writers: Deadlines::new(origin, &list_writer_intervals(faults)),
+        tabs: build_tab_deadlines(None),
+        gateways: Vec::new(),
+    };
+    for url in &benchmark.gateway_urls {
+        deadlines.gateways.push((url, build_tab_deadlines(Some(&parse_gateway_host(url)?))));
+    }
+    check_run(benchmark, recording_period, faults, &deadlines, report);
+    Ok(())
 }
 
 fn check_run(
     benchmark: &BenchmarkReport,
     recording_period: Range<f64>,
     faults: &[Fault],
-    writer_intervals: &[(f64, f64)],
-    tab_intervals: &[(f64, f64)],
+    deadlines: &BenchmarkDeadlines,
     report: &mut Report,
 ) {
     let origin = recording_period.start;
@@ -96,10 +130,8 @@ fn check_run(
     }
     check_totals(benchmark, window_end, report);
 
-    let (writer_deadlines, tab_deadlines) =
-        (Deadlines::new(origin, writer_intervals), Deadlines::new(origin, tab_intervals));
     for second in benchmark.series.iter().chain(&benchmark.drain_series) {
-        check_second(second, window_start + second.time_s, &writer_deadlines, &tab_deadlines, report);
+        check_second(second, window_start + second.time_s, deadlines, report);
     }
 }
 
@@ -124,34 +156,28 @@ fn check_totals(benchmark: &BenchmarkReport, time: f64, report: &mut Report) {
 }
 
 /// Checks the second that begins at `time` on the history's clock.
-fn check_second(
-    second: &Second,
-    time: f64,
-    writer_deadlines: &Deadlines,
-    tab_deadlines: &Deadlines,
-    report: &mut Report,
-) {
-    let end_time = time + 1.0;
-    let mut violations = Vec::new();
+fn check_second(second: &Second, time: f64, deadlines: &BenchmarkDeadlines, report: &mut Report) {
     report.increment_count("benchmark_seconds");
-    if let Some((start_time, latency)) = second.latency_ms.get_slowest_sample(time) {
-        let deadline = tab_deadlines.get_deadline(start_time, DELIVERY_LIMIT);
-        if deadline == start_time + DELIVERY_LIMIT {
-            report.increment_count("benchmark_healthy_seconds");
-            report.record_duration("benchmark_healthy_delivery", latency);
-        }
-        if latency > DELIVERY_LIMIT && end_time > deadline {
-            violations.push((Guarantee::DeliveryDeadline, format!("a delivery took {latency:.2} s")));
+    if let Some((start_time, latency)) = second.latency_ms.get_slowest_sample(time)
+        && deadlines.tabs.get_deadline(start_time, DELIVERY_LIMIT) == start_time + DELIVERY_LIMIT
+    {
+        report.increment_count("benchmark_healthy_seconds");
+        report.record_duration("benchmark_healthy_delivery", latency);
+    }
+    let mut violations = list_tab_violations(&second.latency_ms, second.disconnect_count, time, &deadlines.tabs);
+    if violations.is_empty() {
+        for (gateway, (url, deadlines)) in second.gateways.iter().zip(&deadlines.gateways) {
+            let latencies = Latencies { max: Some(gateway.latency_max_ms) };
+            for (guarantee, description) in list_tab_violations(&latencies, gateway.disconnect_count, time, deadlines) {
+                violations.push((guarantee, format!("{description} on {url}")));
+            }
         }
     }
     if let Some((start_time, latency)) = second.ack_latency_ms.get_slowest_sample(time)
         && latency > RECOVERY_LIMIT
-        && end_time > writer_deadlines.get_deadline(start_time, RECOVERY_LIMIT)
+        && time + 1.0 > deadlines.writers.get_deadline(start_time, RECOVERY_LIMIT)
     {
         violations.push((Guarantee::Availability, format!("an acknowledgement took {latency:.2} s")));
-    }
-    if second.disconnect_count > 0 && tab_deadlines.get_deadline(end_time, 0.0) == end_time {
-        violations.push((Guarantee::Availability, format!("{} tabs disconnected", second.disconnect_count)));
     }
     let mut descriptions = Vec::new();
     for (guarantee, description) in violations {
@@ -161,4 +187,25 @@ fn check_second(
     if !descriptions.is_empty() {
         report.late_benchmark_seconds.push(LateSecond { time, description: descriptions.join(", ") });
     }
+}
+
+/// Checks the deliveries and the disconnects of some tabs in the second that begins at `time`.
+fn list_tab_violations(
+    latencies: &Latencies,
+    disconnect_count: u64,
+    time: f64,
+    deadlines: &Deadlines,
+) -> Vec<(Guarantee, String)> {
+    let end_time = time + 1.0;
+    let mut violations = Vec::new();
+    if let Some((start_time, latency)) = latencies.get_slowest_sample(time)
+        && latency > DELIVERY_LIMIT
+        && end_time > deadlines.get_deadline(start_time, DELIVERY_LIMIT)
+    {
+        violations.push((Guarantee::DeliveryDeadline, format!("a delivery took {latency:.2} s")));
+    }
+    if disconnect_count > 0 && deadlines.get_deadline(end_time, 0.0) == end_time {
+        violations.push((Guarantee::Availability, format!("{disconnect_count} tabs disconnected")));
+    }
+    violations
 }

@@ -90,16 +90,10 @@ pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Ve
     gateway_faults.map(Fault::get_interval).chain(list_outage_intervals(faults)).collect()
 }
 
-/// As `list_gateway_intervals`, for the benchmark, whose report does not distinguish the gateways.
-pub(super) fn list_benchmark_tab_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
-    let gateway_faults = faults.iter().filter(|fault| fault.hits_role(Role::Gateway));
-    gateway_faults.map(Fault::get_benchmark_tab_interval).chain(list_outage_intervals(faults)).collect()
-}
-
-/// As `list_gateway_intervals`, for one-shot queries, whose events do not name their gateway.
-pub(super) fn list_query_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
-    let gateway_faults = faults.iter().filter(|fault| fault.hits_role(Role::Gateway));
-    gateway_faults.map(Fault::get_interval).chain(list_outage_intervals(faults)).collect()
+/// As `list_gateway_intervals`, for the benchmark's tabs. Without `gateway_host`, a fault of any gateway counts.
+pub(super) fn list_benchmark_tab_intervals(faults: &[Fault], gateway_host: Option<&str>) -> Vec<(f64, f64)> {
+    let is_hit = |fault: &&Fault| gateway_host.map_or(fault.hits_role(Role::Gateway), |host| fault.hits_gateway(host));
+    faults.iter().filter(is_hit).map(Fault::get_benchmark_tab_interval).chain(list_outage_intervals(faults)).collect()
 }
 
 /// Returns the intervals of the `faults` that hit a node on the path of a commit.

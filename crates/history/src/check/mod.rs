@@ -24,7 +24,7 @@ pub use self::benchmark::{BenchmarkReport, check_benchmark, check_benchmark_stri
 use self::commits::CommitLog;
 use self::deadlines::Deadlines;
 pub use self::faults::{Fault, parse_faults};
-use self::faults::{find_destruction_time, list_gateway_intervals, list_query_intervals, list_writer_intervals};
+use self::faults::{find_destruction_time, list_gateway_intervals, list_writer_intervals};
 use self::oracle::Oracle;
 pub use self::report::{Guarantee, Report};
 use crate::event::{Entry, Event, FORMAT_VERSION};
@@ -35,7 +35,7 @@ struct Reference {
     oracle: Oracle,
     /// Every fault extends these.
     deadlines: Deadlines,
-    /// In the strict check, the deadlines of the tabs of each gateway URL.
+    /// In the strict check, the deadlines of the tabs and one-shot queries of each gateway URL.
     gateway_deadlines: BTreeMap<String, Deadlines>,
 }
 
@@ -59,6 +59,11 @@ impl Reference {
     }
 }
 
+fn parse_gateway_host(url: &str) -> Result<String> {
+    let parsed_url = Url::parse(url).with_context(|| format!("the gateway URL {url:?} is invalid"))?;
+    Ok(parsed_url.host_str().unwrap_or_default().to_owned())
+}
+
 /// Returns the Unix times at which the recorder started and finished.
 pub fn get_recording_period(entries: &[Entry]) -> Result<Range<f64>> {
     let Some(Event::Started { format_version: FORMAT_VERSION, unix_time }) = entries.first().map(|entry| &entry.event)
@@ -76,7 +81,7 @@ pub fn check_history(entries: &[Entry], fault_intervals: &[(f64, f64)]) -> Resul
     let mut report = Report::default();
     let reference = Reference::build(entries, fault_intervals, fault_intervals, &mut report)?;
     tabs::check_tabs(entries, &reference, &mut report);
-    queries::check_queries(entries, &reference, &reference.deadlines, &mut report);
+    queries::check_queries(entries, &reference, &mut report);
     Ok(report)
 }
 
@@ -89,11 +94,11 @@ pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Rep
     let start_unix_time = get_recording_period(entries)?.start;
     let mut destruction_times = BTreeMap::new();
     for entry in entries {
-        if let Event::Connected { url, .. } | Event::ConnectFailed { url, .. } = &entry.event
+        if let Event::Connected { url, .. } | Event::ConnectFailed { url, .. } | Event::QueryAnswered { url, .. } =
+            &entry.event
             && !reference.gateway_deadlines.contains_key(url)
         {
-            let parsed_url = Url::parse(url).with_context(|| format!("the gateway URL {url:?} is invalid"))?;
-            let host = parsed_url.host_str().unwrap_or_default();
+            let host = &parse_gateway_host(url)?;
             destruction_times
                 .extend(find_destruction_time(faults, host).map(|time| (url.clone(), time - start_unix_time)));
             let intervals = list_gateway_intervals(faults, host);
@@ -102,7 +107,6 @@ pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Rep
     }
     tabs::check_tabs(entries, &reference, &mut report);
     reconnects::check_reconnects(entries, &reference, &destruction_times, &mut report);
-    let query_deadlines = Deadlines::new(start_unix_time, &list_query_intervals(faults));
-    queries::check_queries(entries, &reference, &query_deadlines, &mut report);
+    queries::check_queries(entries, &reference, &mut report);
     Ok(report)
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use super::deadlines::Deadlines;
 use super::oracle::View;
 use super::rows::format_rows;
 use super::{Guarantee, Reference, Report};
@@ -42,11 +41,12 @@ impl Reference {
     }
 }
 
-pub fn check_queries(entries: &[Entry], reference: &Reference, deadlines: &Deadlines, report: &mut Report) {
+pub fn check_queries(entries: &[Entry], reference: &Reference, report: &mut Report) {
     let mut unread_team_ids: BTreeSet<i64> = crate::record::TEAM_IDS.collect();
     for entry in entries {
-        let Event::QueryAnswered { sent_time, claims, request, response } = &entry.event else { continue };
+        let Event::QueryAnswered { url, sent_time, claims, request, response } = &entry.event else { continue };
         let outcome = if response.is_indeterminate() {
+            let deadlines = reference.get_gateway_deadlines(url);
             let is_healthy = deadlines.get_deadline(*sent_time, entry.time - sent_time) <= entry.time + 1e-6;
             if is_healthy { Err((Guarantee::Availability, format!("{response:?}"))) } else { Ok(()) }
         } else if request["query"] == FINAL_QUERY {

@@ -125,8 +125,8 @@ impl Recorder {
         let sent_time = self.get_time();
         let url = format!("{}/v1/query", self.choose_gateway_url(rng));
         let response =
-            send_request(self.http_client.post(url).bearer_auth(self.sign_token(claims)).json(&request)).await;
-        self.log_event(Event::QueryAnswered { sent_time, claims, request, response: response.clone() });
+            send_request(self.http_client.post(&url).bearer_auth(self.sign_token(claims)).json(&request)).await;
+        self.log_event(Event::QueryAnswered { url, sent_time, claims, request, response: response.clone() });
         response
     }
 

@@ -233,6 +233,7 @@ async fn measure_cluster(
             .zip(loaded_totals)
             .and_then(|(end, start)| end.compute_cpu_us_per_view(start)),
         start_unix_time,
+        gateway_urls: manifest.gateway_urls.clone(),
         duration_s: duration_s.get(),
     })
 }

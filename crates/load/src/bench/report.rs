@@ -34,6 +34,7 @@ pub struct Measurements {
     pub open_time: Duration,
     pub open_engine_cpu_us_per_view: Option<f64>,
     pub start_unix_time: Duration,
+    pub gateway_urls: Vec<String>,
     /// Below `BenchOptions::duration` if the window ended early.
     pub duration_s: u32,
 }
@@ -93,6 +94,7 @@ pub struct Report {
     pub refusal_counts: BTreeMap<String, u64>,
     /// No other field covers the tabs and commits of this tenant.
     pub tenant: Option<TenantReport>,
+    pub gateway_urls: Vec<String>,
     pub series: Vec<SecondReport>,
     pub drain_series: Vec<SecondEvents>,
 }
@@ -144,6 +146,7 @@ impl Report {
             open_time,
             open_engine_cpu_us_per_view,
             start_unix_time,
+            gateway_urls,
             duration_s,
         } = measurements;
         let options = &BenchOptions { duration: duration_s, ..options.clone() };
@@ -212,6 +215,7 @@ impl Report {
             workload: compare_workload(options, &statistics),
             faults,
             incidents: find_incidents(&statistics.seconds),
+            gateway_urls,
             series: create_series(&statistics.seconds, &resources),
             drain_series: (options.duration as usize..statistics.seconds.len())
                 .map(|time_s| summarize_second(&statistics.seconds, time_s))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::link::Progress;
-use crate::statistics::{CheckCounts, Maximum, Merge, Percentiles, SecondStatistics, get_or_extend};
+use crate::statistics::{CheckCounts, GatewayStatistics, Maximum, Merge, Percentiles, SecondStatistics, get_or_extend};
 
 #[derive(Serialize)]
 pub struct SecondEvents {
@@ -19,11 +19,23 @@ pub struct SecondEvents {
     pub first_result_max_ms: f64,
     pub disconnect_count: u64,
     pub reset_count: u64,
+    /// In the order of the report's `gateway_urls`, up to the last gateway with an event.
+    pub gateways: Vec<GatewayEvents>,
+}
+
+#[derive(Serialize)]
+pub struct GatewayEvents {
+    pub latency_max_ms: f64,
+    pub disconnect_count: u64,
 }
 
 pub fn summarize_second(seconds: &[SecondStatistics], time_s: usize) -> SecondEvents {
     let second = seconds.get(time_s).cloned().unwrap_or_default();
     let convert_maximum = |maximum_us: Maximum| maximum_us.0 as f64 / 1e3;
+    let summarize_gateway = |gateway: &GatewayStatistics| GatewayEvents {
+        latency_max_ms: convert_maximum(gateway.latency_max),
+        disconnect_count: gateway.disconnect_count,
+    };
     SecondEvents {
         time_s,
         latency_ms: second.latency.compute_percentiles(),
@@ -33,6 +45,7 @@ pub fn summarize_second(seconds: &[SecondStatistics], time_s: usize) -> SecondEv
         first_result_max_ms: convert_maximum(second.first_result_latency_max),
         disconnect_count: second.disconnect_count,
         reset_count: second.reset_count,
+        gateways: second.gateways.iter().map(summarize_gateway).collect(),
     }
 }
 

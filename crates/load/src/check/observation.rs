@@ -63,6 +63,7 @@ impl Checker {
         let &Observation { version, outcome, arrival_time_us, time_us, .. } = observation;
         let subscription = &mut self.subscriptions[key.0];
         subscription.stall_end_us = observation.stall_end_us;
+        let is_resume = outcome == Outcome::Resumed || observation.gateway_index != subscription.gateway_index;
         let (view_id, digest) = (subscription.view_id, observation.digest.unwrap_or(subscription.digest));
         match outcome {
             Outcome::Reset(reason) => self.check_reset(key, reason, observation),
@@ -75,7 +76,7 @@ impl Checker {
             if !matches!(outcome, Outcome::Reset(_)) {
                 self.check_missing_reset(key, version, sequence);
             }
-            self.record_deliveries(key, sequence, version.timeline, arrival_time_us, time_us);
+            self.record_deliveries(key, sequence, version.timeline, is_resume, arrival_time_us, time_us);
             self.subscriptions[key.0].sequence = Some(sequence);
         } else {
             self.recorder.statistics.checks.unverifiable_result_count += 1;
@@ -171,6 +172,7 @@ impl Checker {
         key: SubscriptionKey,
         sequence: Sequence,
         timeline: u32,
+        is_resume: bool,
         arrival_time_us: u64,
         time_us: u64,
     ) {
@@ -221,6 +223,10 @@ impl Checker {
                     phase.unchanged_query_latency_max.merge(&Maximum(end_to_end_latency_us));
                 }
                 second.latency.record_value(latency_us);
+                if !is_resume {
+                    let gateway = get_or_extend(&mut second.gateways, subscription.gateway_index);
+                    gateway.latency_max.merge(&Maximum(latency_us));
+                }
                 second.read_latency_max.merge(&Maximum(read_latency_us));
                 second.end_to_end_latency_max.merge(&Maximum(end_to_end_latency_us));
                 phase.latency.record_value(read_latency_us);
@@ -266,7 +272,7 @@ impl Checker {
         };
         let undelivered_sequences = history.digests.iter().skip(undelivered_index).map(|entry| entry.0);
         if let Some(sequence) = undelivered_sequences.take_while(is_overdue).last() {
-            self.record_deliveries(key, sequence, self.timeline, time_us, time_us);
+            self.record_deliveries(key, sequence, self.timeline, false, time_us, time_us);
         }
         self.record_recovery(key);
         self.views.release_view(self.subscriptions.remove(key.0).view_id);

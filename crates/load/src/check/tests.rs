@@ -433,3 +433,23 @@ fn expect_no_row_of_a_refused_transaction() {
     observe_change(&mut checker, key, 11, imported_digest);
     assert_eq!(checker.take_statistics().checks.wrong_result_count, 1);
 }
+
+#[test]
+fn attribute_a_delivery_to_its_gateway_unless_the_tab_has_resumed() {
+    for (outcome, gateway_index, expected) in [
+        (Outcome::Changed, 0, vec![3_000_000]),
+        (Outcome::Resumed, 0, Vec::new()),
+        (Outcome::Resumed, 1, Vec::new()),
+        (REWIND_RESET, 1, Vec::new()),
+    ] {
+        let mut fixture = Fixture::new();
+        let digest = Some(fixture.commit_title(0, "a", (1, 11), 0));
+        let (version, time_us) = (Version::new(1, 11), 3_000_000);
+        let observation =
+            Observation { version, digest, outcome, arrival_time_us: time_us, time_us, stall_end_us: 0, gateway_index };
+        fixture.checker.observe_result(fixture.key, observation);
+        let second = &fixture.checker.recorder.statistics.seconds[3];
+        assert_eq!(second.latency.compute_percentiles().count, 1);
+        assert_eq!(Vec::from_iter(second.gateways.iter().map(|gateway| gateway.latency_max.0)), expected);
+    }
+}

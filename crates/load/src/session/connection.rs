@@ -13,6 +13,7 @@ use tokio_tungstenite::tungstenite;
 use super::tab::Disconnect;
 use super::{Session, SessionHandle};
 use crate::client::{Attempt, GatewayOrder, GatewaySocket, TabOptions, race_handshakes, sign_token};
+use crate::statistics::get_or_extend;
 use crate::workload::TabAction;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -206,10 +207,14 @@ impl SessionHandle {
             }
         };
         let Session { checker, viewers, .. } = &mut *self.borrow_session();
-        viewers.tabs[tab_index].client.handle_disconnect();
-        if let Some((second, phase)) = checker.recorder.get_periods(self.clock.get_time_us()) {
-            second.disconnect_count += u64::from(cause != Disconnect::Replaced);
-            phase.disconnect_count += u64::from(cause != Disconnect::Replaced);
+        let tab = &mut viewers.tabs[tab_index];
+        tab.client.handle_disconnect();
+        if cause != Disconnect::Replaced
+            && let Some((second, phase)) = checker.recorder.get_periods(self.clock.get_time_us())
+        {
+            second.disconnect_count += 1;
+            get_or_extend(&mut second.gateways, tab.gateway_index).disconnect_count += 1;
+            phase.disconnect_count += 1;
         }
         cause
     }
