@@ -12,3 +12,4 @@
 **Cost.** The reply takes 1 to 2 s longer, since the monitor collects once per second.
 
 **Test.** `answer_an_added_query_at_the_reply_to_its_deploy` among the PostgreSQL tests. It replaces an expected failure of the simulation, which has no HTTP handler and no monitor.
+`delay_the_reply_to_a_deploy_while_a_ready_gateway_lacks_it` in `crates/primary` covers the simulated primary, and the tests of `monitor` in `crates/runtime` cover the wait itself, on a paused clock.

@@ -4,6 +4,7 @@
 //! inserts, updates and deletes one row each. CPU times come from `/proc`; that of the HTTP threads is too low
 //! for a run during which an idle blocking thread exits.
 
+#[expect(dead_code, reason = "only the tests start a gateway")]
 #[path = "../tests/support/mod.rs"]
 mod support;
 

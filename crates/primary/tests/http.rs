@@ -2,9 +2,10 @@
 
 mod support;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
+use livejoin_cluster::{Environment, LinkId, Node};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use support::{CONFIG_TOML, QUERIES_SQL, SCHEMA_SQL, SECRET, Socket, TestPrimary};
@@ -186,4 +187,51 @@ async fn commit_beside_stalled_uploads_and_end_them() {
         assert_eq!(&status_line, b"HTTP/1.1 503");
     };
     tokio::time::timeout(Duration::from_secs(40), check_uploads).await.unwrap();
+}
+
+/// A ready gateway that never reads a deploy.
+struct OutdatedGateway;
+
+impl Node for OutdatedGateway {
+    fn handle_message(&mut self, _: &mut dyn Environment, _: LinkId, _: livejoin_protocol::Message) {}
+
+    fn handle_link_closed(&mut self, _: &mut dyn Environment, _: LinkId) {}
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        environment.get_time() + Duration::from_secs(3600)
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn get_status(&self, _: &dyn Environment) -> Value {
+        json!({"version": [1, 0]})
+    }
+}
+
+async fn has_ready_gateway(primary: &TestPrimary) -> bool {
+    let request = primary.client.get(format!("http://{}/v1/cluster", primary.address)).bearer_auth(SECRET);
+    let snapshot: Value = request.send().await.unwrap().json().await.unwrap();
+    snapshot["nodes"].as_array().unwrap().iter().any(|node| node["role"] == "gateway" && node["state"] == "ready")
+}
+
+#[tokio::test]
+async fn delay_the_reply_to_a_deploy_while_a_ready_gateway_lacks_it() {
+    let primary = TestPrimary::start(1, "").await;
+    primary.start_gateway(OutdatedGateway);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !has_ready_gateway(&primary).await {
+        assert!(Instant::now() < deadline, "the primary reports no ready gateway");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let deploy = json!({"schema": SCHEMA_SQL, "queries": QUERIES_SQL, "configuration": CONFIG_TOML});
+    let started_at = Instant::now();
+    assert_eq!(post_json(&primary, "admin/deploy", deploy).await, (200, json!([1, 1])));
+    let duration = started_at.elapsed();
+    // On a host that stalls, the gateway can miss a report, which rightly ends the wait.
+    assert!(
+        duration >= Duration::from_secs(5) || !has_ready_gateway(&primary).await,
+        "T1501: the primary replies after {duration:?}, although a ready gateway lacks the deploy"
+    );
 }

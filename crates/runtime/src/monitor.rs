@@ -103,7 +103,7 @@ impl Monitor {
 
     /// Waits until the ready engines have reached `version` and loaded its columns, or until the others make no progress.
     async fn wait_for_loaded_columns(&self, version: Version) {
-        let (mut progress, mut progress_at) = (Vec::new(), Instant::now());
+        let (mut progress, mut progress_at) = (Vec::new(), tokio::time::Instant::now());
         while let Ok(snapshot) = self.wait_for_next_snapshot().await {
             let engines = snapshot.nodes.iter().filter(|it| it.role == "engine" && it.state == NodeState::Ready);
             let loading_engines = engines.filter(|it| it.version < Some(version) || it.stale_input_count > 0);
@@ -111,7 +111,7 @@ impl Monitor {
             if counters.is_empty() {
                 return;
             } else if counters != progress {
-                (progress, progress_at) = (counters, Instant::now());
+                (progress, progress_at) = (counters, tokio::time::Instant::now());
             } else if progress_at.elapsed() >= COLUMN_PROGRESS_TIMEOUT {
                 return tracing::warn!("the deploy continues, although an engine has not loaded its columns");
             }
@@ -212,3 +212,6 @@ impl Worker {
         (Answer { name, role: role.get_name().to_owned(), machine, address: address.to_string(), report }, connection)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,7 +4,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use livejoin_runtime::{ReservedPort, block_on_local};
+use livejoin_cluster::{Node, Role};
+use livejoin_runtime::{NodeRuntime, ReservedPort, block_on_local};
 use reqwest::{Client, RequestBuilder};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
@@ -21,6 +22,8 @@ pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 pub struct TestPrimary {
     pub address: String,
     pub client: Client,
+    /// The options with which a further node joins the cluster.
+    common_arguments: String,
     _directory: TempDir,
     _ports: Vec<ReservedPort>,
 }
@@ -69,7 +72,18 @@ impl TestPrimary {
             assert!(Instant::now() < deadline, "the primary did not become ready");
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        Self { address, client, _directory: directory, _ports: ports }
+        Self { address, client, common_arguments: common, _directory: directory, _ports: ports }
+    }
+
+    /// Starts `node` as a gateway named `gateway`.
+    pub fn start_gateway(&self, node: impl Node + Send + 'static) {
+        let arguments = format!("{} --name gateway", self.common_arguments);
+        spawn_node("gateway", move || {
+            block_on_local(async {
+                let runtime = NodeRuntime::new(&parse_options(&arguments), Role::Gateway, node, Default::default())?;
+                runtime.run_until(std::future::pending()).await
+            })
+        });
     }
 
     pub fn create_post(&self, path: &str) -> RequestBuilder {
