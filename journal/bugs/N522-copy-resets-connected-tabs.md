@@ -18,3 +18,6 @@ The engine first loaded the incomplete copy from the log, which exceeded 128 MiB
 `end_no_view_of_an_unchanged_query`.
 
 **Cost.** The application has a further field from cluster version 13 on. Each engine reopens its feed at the switch.
+
+**What remains.** The views still end before `finalize-upgrade`, and if the copy may differ from the table: with a row above 120 MiB, or a stale generated value. The expected failure is
+`continue_an_input_with_a_stale_generated_value_across_its_copy` among the PostgreSQL tests.

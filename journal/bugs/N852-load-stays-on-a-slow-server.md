@@ -11,3 +11,6 @@ With that server killed, they took 2 to 4 s.
 delay every long load, since a move restarts it. The same rule ends the wait of 5 s behind a server whose reads hang or whose large packets are dropped.
 
 **Tests.** `move_a_load_from_a_slow_server_to_an_idle_one` and the module `comparisons` in `crates/reader`.
+
+**What remains.** A server that is less than four times slower than the others is kept, even if its feed falls behind without a bound, and all engines may read from it.
+The expected failure is `move_a_lagging_feed_within_10_s_to_a_replica_that_is_three_times_faster`.

@@ -9,6 +9,6 @@ status 503 for all 45 s observed, in 4 of 9 runs. With a downtime of up to 25 s 
 by restarted ones, so the first guess, the 60 s for which dead members are remembered, was wrong. A gateway also retries a departed engine for 30 s, which probably
 explains the shorter downtimes. Why some longer ones recover is unknown.
 
-**No longer applies.** Since [N322](N322-gateway-adopts-empty-log.md)'s last fix, a gateway always needs a restart with the new list.
+**Open.** Since [N322](N322-gateway-adopts-empty-log.md)'s last fix, a gateway always needs a restart with the new list.
 
 **Test.** The expected failure `rejoin_restarted_peers_without_a_seed` in `crates/runtime`. It had been deleted although the outcome remains, and is restored unchanged.

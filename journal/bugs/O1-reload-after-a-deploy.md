@@ -13,7 +13,7 @@ under 0.5 s for 10,000 small views, but [25 s at the peak](../separate-machines.
 
 **Fix.** The rows are [widened in place](../further-columns.md), and no view ends.
 
-**Remaining.** The input is still dropped first if the disk is full.
+**Remaining.** The input is still dropped first if the disk is full: the expected failure `keep_unchanged_views_open_without_room_for_a_second_base`.
 
 **Tests.** In `crates/simulation`: `keep_unchanged_views_open_while_a_further_column_is_loaded`, and `tests/further_columns.rs`, which crosses the deploy with rewinds, restarts and
 further deploys. In `crates/dataflow`: `match_the_reference_before_during_and_after_widenings`.

@@ -48,7 +48,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | A14 | fixed | [a gateway returns to the log that a restore replaced](A14-gateway-returns-to-lost-log.md) |
 | A15 | fixed | [a primary of the replaced log stays active](A15-primary-of-lost-log.md) |
 | A16 | fixed; the lost commits are outside the fault model | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
-| A17 | fixed; the rest is outside the fault model | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
+| A17 | **partly fixed;** the rest has no fix | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
 | A18 | fixed | [primaries serve an empty database after an interrupted restore](A18-restore-interrupted-in-verification.md) |
 | A19 | fixed | [an idempotency key expires before its commit](A19-key-expires-before-commit.md) |
 | A20 | fixed | [`waitForVersion` trusts the previous connection's version](A20-wait-with-previous-connection.md) |
@@ -141,7 +141,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | K17 | limit | [a paused source delays PostgreSQL's fast shutdown](K17-paused-source-delays-shutdown.md) |
 | K18 | fixed | [rows with the same 64-bit id were merged](K18-row-id-collision.md) |
 | K19 | **partly fixed** | [a change of owner or a `TRUNCATE` copies the table](K19-owner-and-rewrite.md) |
-| F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
+| F1 | fixed | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
 | F2 | fixed | [the recorder left a dead gateway sooner than the real client](F2-recorder-left-gateways-early.md) |
 | F3 | fixed | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
 | F4 | fixed | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
@@ -315,7 +315,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N503 | fixed | [one comment kept a stored application from opening](N503-full-width-name-line.md) |
 | N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
-| N522 | fixed | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
+| N522 | **partly fixed** | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
 | N680 | fixed | [the changes between two resume tokens aborted both engines](N680-changes-between-resumes.md) |
 | N681 | fixed | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
@@ -331,7 +331,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
 | N831 | fixed | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N890 | fixed | [resumes that needed different bases expired together](N890-resumes-need-different-bases.md) |
-| N852 | fixed | [a load stays on a slow log server](N852-load-stays-on-a-slow-server.md) |
+| N852 | **partly fixed** | [a load stays on a slow log server](N852-load-stays-on-a-slow-server.md) |
 | N853 | fixed | [resumes on a slow disk ended subscriptions at the memory budget](N853-resumes-on-a-slow-disk.md) |
 | N892, N894 | fixed | [tokens from after a rewind expired](N892-base-of-a-discarded-version.md) |
 | N930 | fixed | [a retried catch-up made a later rewind keep discarded rows](N930-retried-catch-up-repeats-changes.md) |
@@ -409,7 +409,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | N921 | fixed | [a queued attestation of an earlier epoch counted as new](N921-queued-attestation-of-an-earlier-epoch.md) |
 | N940 | fixed | [a gateway that started during a delay forgot it after 1 s](N940-started-gateway-forgets-the-delay.md) |
 | N922 | fixed | [overlapping `fetchRows` calls can resolve out of version order](N922-overlapping-answers.md) |
-| N941 | no longer applies | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
+| N941 | **open** | [a gateway stays cut off after a long restore to other addresses](N941-gateway-forgets-a-moved-cluster.md) |
 | N801 | fixed | [consecutive failovers mark current results as stale](N801-consecutive-failovers-accumulate-lag.md) |
 | N802 | fixed | [a step of the writer's clock counts as delay for a minute](N802-step-of-the-writer-clock.md) |
 | N990 | fixed | [a suspension of the writer and the log counts as delay for a minute](N990-suspended-writer-and-log.md) |
@@ -520,7 +520,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | PG3 | fixed | [one locked table stopped all queries](PG3-lock-blocks-catalog-read.md) |
 | PG4, PG7 | fixed | [a migration delayed the queries of other tables](PG4-migration-stalls-all-tables.md) |
 | PG6 | fixed | [a query that failed for 5 s lost its tables](PG6-failed-query-discards-tables.md) |
-| TIME1 | fixed | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
+| TIME1 | **partly fixed** | [each resume token of an open view gets its own evaluation](TIME1-resumes-are-evaluated-per-token.md) |
 | TIME2 | fixed | [the catch-up after a long lag of an input takes over 10 s](TIME2-slow-catch-up-after-a-lag.md) |
 | TIME3 | **partly fixed** | [a rewind past a commit of over 90 s ago loads its input again](TIME3-old-rewind-reloads-input.md) |
 | TIME4 | fixed | [a deploy that only adds a query stalls an unchanged join](TIME4-added-query-retires-routing.md) |
@@ -530,6 +530,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | TIME8 | fixed | [a surge of new views delays first results and deliveries](TIME8-surge-of-new-views.md) |
 | TIME9 | fixed | [views change their engine again and again on busy hosts](TIME9-views-move-on-busy-hosts.md) |
 | TIME10 | **partly fixed** | [an overload outlasts its cause](TIME10-overload-outlasts-its-cause.md) |
+| TIME11 | **open** | [unanswered views keep moving between two busy engines](TIME11-unanswered-views-keep-moving.md) |
 | TOOL1 | fixed | [HAProxy kept tabs from the ready gateway](TOOL1-haproxy-prefers-unavailable-gateways.md) |
 | TOOL2 | fixed | [a large transaction disconnected all proxied writers](TOOL2-status-waits-for-large-transaction.md) |
 | TOOL3 | fixed | [HAProxy reported a long deploy as failed](TOOL3-haproxy-ends-long-deploy.md) |
@@ -558,7 +559,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1 | fixed | [a resent pipeline applied a transaction after a later one](T1-resent-rejection-commits-late.md) |
 | T2 | **partly fixed** | [several large, busy views stall their connection](T2-unaligned-gaps-stall-a-connection.md) |
 | T3 | fixed | [a drain omitted an event stream without a first result](T3-drain-of-starting-event-stream.md) |
-| T4 | fixed | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
+| T4 | **partly fixed** | [deltas below 256 KiB delay other tenants without a bound](T4-medium-deltas-bypass-the-window.md) |
 | T5 | fixed | [a voter that stopped just after another fell silent could not restart](T5-clean-stop-names-a-silent-witness.md) |
 | T6 | fixed | [a gateway that stops as soon as its replacement is ready moves no tab](T6-drain-misses-a-new-gateway.md) |
 | T7 | fixed | [keys never expired between frequent failovers](T7-keys-never-expire.md) |
@@ -581,7 +582,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | J3 | fixed | [a drain waited for standbys that their target refused](J3-drain-waits-for-refused-standby.md) |
 | U7 | fixed | [a definition used the built-in operator instead of a user-defined one](U7-operator-in-definition.md) |
 | U10 | **open** | [ICU's comparison contradicts its sort keys](U10-combining-marks-under-icu.md) |
-| U13 | limit | [a client that does not know `outcome_unknown` gets `rewound`](U13-old-client-gets-rewound.md) |
+| U13 | **open;** no fix is possible | [a client that does not know `outcome_unknown` gets `rewound`](U13-old-client-gets-rewound.md) |
 | U18 | fixed | [a copy reset the subscriptions of its table](U18-copy-resets-subscriptions.md) |
 | U20 | fixed | [a change of claims was reported as `expired`](U20-expired-after-claim-change.md) |
 | U22 | fixed, with a limit | [an accepted deploy ended subscriptions](U22-accepted-deploy-ends-subscriptions.md) |
@@ -592,6 +593,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | U45 | fixed | [the window of fetches stopped limiting under overload](U45-expiring-fetch-window.md) |
 | U47 | **partly fixed** | [standbys make engines fall behind that keep up without them](U47-standbys-saturate-engines.md) |
 | U48 | **partly fixed** | [the backlog of a surge takes longer than the surge](U48-surge-drains-slowly.md) |
+| U55 | **open** | [one tenant's large work exceeds the delivery limit](U55-large-work-of-one-tenant.md) |
 | U49 | fixed | [a rolling restart makes the other engines load its partitions](U49-rolling-restart-moves-partitions.md) |
 | A16b | **open** | [a lost commit is confirmed after a restore of copied disks](A16b-restored-uncommitted-record.md) |
 | PG1 | **partly fixed** | [a paused or lost source kept its locks](PG1-locks-of-a-paused-source.md) |
@@ -639,7 +641,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T1704 | fixed | [a rejection outlived the rewind of its cause](T1704-rejection-outlives-a-rewind.md) |
 | U35 | fixed | [one tenant's new filter shapes filled the engine's polls](U35-filter-shapes-fill-a-poll.md) |
 | T602 | fixed | [one tenant held 85% of the pool, and another's single view was refused for good](T602-large-tenant-blocks-another.md) |
-| T603 and T604 | **partly fixed** | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |
+| T603 and T604 | fixed | [a lane kept its capacity while over a quarter of its rows stayed](T603-unused-capacity-stays.md) |
 | T801 | fixed | [the fix of PG11 made healthy tabs `stale`](T801-large-catalog-is-stale.md) |
 | T1001 | fixed | [a lane with half of its views closed frees little before a refusal](T1001-half-empty-lane.md) |
 | T1002 | fixed | [a rebuild overfilled the pool, and open views ended](T1002-rebuild-overfills-the-pool.md) |
@@ -663,7 +665,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T2101 | fixed | [the repair of one data file filled the disk with duplicates](T2101-repair-duplicates-intact-parts.md) |
-| T2102 | fixed | [a replaced log server stopped fetching parts that fitted](T2102-repair-flushes-a-large-file.md) |
+| T2102 | **partly fixed** | [a replaced log server stopped fetching parts that fitted](T2102-repair-flushes-a-large-file.md) |
 | T2303 | fixed | [the fixes of E6 and T402 refused safe queries](T2303-safe-sums-and-views-are-refused.md) |
 | T2401 | **open** | [a rewind to shortly after an import reads the import again](T2401-rewind-reads-an-import-again.md) |
 | T2402 | **open** | [a deploy switches before the engines have loaded a further input](T2402-deploy-switches-before-a-further-input.md) |

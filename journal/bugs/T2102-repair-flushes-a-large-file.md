@@ -23,3 +23,4 @@ While no write or flush is in progress, further parts are accepted, since only a
 **Cost.** On such a disk, a peer can send a part several times. That traffic was not measured.
 
 **What remains.** With more free space a repair still writes large files, so a larger disk that it fills to within about 200 MiB can wait for the horizon as before.
+The expected failure is `fetch_all_parts_to_a_large_empty_disk_that_they_nearly_fill`.

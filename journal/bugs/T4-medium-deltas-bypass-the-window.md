@@ -16,4 +16,5 @@ them. Beyond it, a delta is withheld like a large one. The allowance is separate
 **Test.** `deliver_in_time_beside_medium_deltas_that_exceed_the_link` in `crates/simulation`.
 
 **Cost.** A burst of over 128 KiB of such deltas takes the round trips of slow start. Beside a large transfer, a delta above the allowance shares the link instead of overtaking.
-Deltas below 2 KiB are still not paced.
+
+**What remains.** Deltas below 2 KiB are still not paced. Beside 225 kB of them per commit, the fourth tenant waits 5.6 s: the expected failure `deliver_in_time_beside_small_deltas_that_exceed_the_link`.

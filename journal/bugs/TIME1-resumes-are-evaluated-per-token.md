@@ -12,6 +12,7 @@ view at its version.
 the other resumes of the view find it. A merge per token in slices was rejected by reasoning: its work grows with tokens times deltas.
 
 **What remains.** Tokens from before the view was opened, or whose deltas have left the ring buffer, still get one evaluation each.
+The expected failure is `share_the_work_of_many_resumes_of_a_closed_view`.
 
 **Test.** `share_the_work_of_many_resumes_of_an_open_view` in `crates/simulation`.
 

@@ -17,7 +17,7 @@ The rewind then still left the engines behind for good, since [its backlog did n
 
 **Remaining.** The cluster recovers, but needed 14.6 and 16.4 s instead of 10. Only 28% of the views had a standby before the faults, so the others were rebuilt, as in
 [C5](C5-takeover-delays-healthy-engines.md), whose expected failure `deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk` shows their wait for the disk.
-The rest is the CPU time of those views, which no deterministic test can show, so this bug has no expected failure of its own.
+The rest is the CPU time of those views. The expected failure `recover_within_10_s_of_a_crash_while_the_engines_have_no_time_for_standbys` shows it, with a fixed time per row.
 
 Those runs were shorter and smaller than the original. One run of the original command with `13b1adcf`, on 12 cores that compilers also used, still collapsed: 183,547 deliveries were missing 45 s after the load.
 Its deliveries took 4.3 s before any fault, and no view had a standby, so it was overloaded throughout the load.

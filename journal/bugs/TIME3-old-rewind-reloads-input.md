@@ -11,6 +11,7 @@ the log for that.
 rows, as after a restart. So only the changes since that base are read. A longer history in memory was rejected: it costs memory in proportion to the write rate, all the time.
 
 **What remains.** The views of that input are computed again. The input is still loaded if no base precedes the fork: the engine has loaded it or a further column of it since, or has no store.
+The expected failure of [T2002](T2002-rewind-to-before-a-further-column.md) shows that.
 An import shortly before the fork is [read again](T2401-rewind-reads-an-import-again.md).
 
 **Tests.** `load_no_input_for_a_rewind_within_the_retention` and `load_no_input_for_a_rewind_of_changes_that_its_base_contains` in `crates/simulation`.

@@ -11,4 +11,4 @@ changes, and 48,000 resumes needed 8,000 histories. 3,607 inputs were loaded aga
 opening views beside the updates of those that were open.
 
 **Test.** `resume_from_the_disks_after_a_restart_of_all_engines` in `crates/simulation` starts the engines 1 s apart, and counts their loads and histories. `tests/engine_restarts.rs` covers
-the journal and the catch-up. Only a run at full size shows the cost of the views.
+the journal and the catch-up. The expected failure `deliver_within_10_s_of_a_restart_of_all_engines_with_many_views` shows the cost of the views, with a fixed time per row.

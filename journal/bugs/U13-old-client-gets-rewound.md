@@ -13,3 +13,5 @@
 | An error that ends the connection | Ends all its subscriptions |
 
 `rewound` is the answer that makes a caller check the database. Both current clients declare the message.
+
+**Test.** The expected failure `report_no_surviving_commit_as_rewound_to_a_client_without_outcome_unknown` in `crates/simulation`.

@@ -190,6 +190,30 @@ fn fetch_all_parts_to_an_empty_disk_that_they_fill_to_two_thirds() {
     }
 }
 
+/// Replaces a server's disk by an empty one that holds over 32 flushes, and `capacity_percent` of its former contents.
+fn is_large_disk_rebuilt(capacity_percent: usize) -> bool {
+    let mut cluster = Cluster::start_with_config(1, 3, |config| {
+        (config.flush_bytes, config.record_bytes_max) = (20_000, 10_000_000);
+        config.retention = Duration::from_secs(3600);
+    });
+    cluster.model.row_bytes_min = 2000;
+    cluster.readers.iter_mut().for_each(|reader| reader.is_generating = false);
+    cluster.wait_for_commits(200);
+    cluster.stop_writers();
+    let disk = MemoryDisk::default();
+    disk.set_capacity(Some(cluster.hosts[2].disk.get_used_bytes() * capacity_percent / 100));
+    restart_server(&mut cluster, 2, disk);
+    cluster.run_for(30_000);
+    cluster.is_ready(2)
+}
+
+#[test]
+#[should_panic(expected = "T2102: a large file of a rebuild takes the space for its remaining parts")]
+fn fetch_all_parts_to_a_large_empty_disk_that_they_nearly_fill() {
+    assert!(is_large_disk_rebuilt(250));
+    assert!(is_large_disk_rebuilt(125), "T2102: a large file of a rebuild takes the space for its remaining parts");
+}
+
 /// Overwrites the rows of one stream, about 190 kB, on disks that have no space for a second copy of them.
 fn overwrite_large_stream(cluster_version: u8) {
     let mut cluster = Cluster::start_with_config(1, 3, |config| {

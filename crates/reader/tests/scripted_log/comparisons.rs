@@ -114,9 +114,19 @@ fn move_a_transfer_once_to_a_replica_that_is_several_times_faster() {
 
 #[test]
 fn keep_a_transfer_if_the_other_replicas_are_only_three_times_faster() {
-    for start_transfer in KINDS {
+    for start_transfer in [Transfers::start_backlog, Transfers::start_load] {
         assert_eq!(start_transfer([MEGABYTE, 3 * MEGABYTE, 3 * MEGABYTE]).list_change_times_ms(60), [0; 0]);
     }
+}
+
+#[test]
+#[should_panic(expected = "N852: a feed that keeps falling behind stays on its server")]
+fn move_a_lagging_feed_within_10_s_to_a_replica_that_is_three_times_faster() {
+    let [control_count, change_count] = [5, 3].map(|factor| {
+        Transfers::start_feed([MEGABYTE, factor * MEGABYTE, factor * MEGABYTE]).list_change_times_ms(10).len()
+    });
+    assert!(control_count > 0);
+    assert!(change_count > 0, "N852: a feed that keeps falling behind stays on its server");
 }
 
 #[test]

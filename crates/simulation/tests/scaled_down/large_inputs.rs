@@ -11,6 +11,7 @@ use livejoin_test_network::LinkLimits;
 use livejoin_writer::FanOutLimits;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use serde_json::json;
 
 use crate::SECOND;
 use crate::client::{
@@ -362,4 +363,32 @@ fn share_the_work_of_many_resumes_of_an_open_view() {
         old_delay <= 10 * SECOND,
         "TIME1: each resume token of an open view gets its own evaluation: {old_delay:?}"
     );
+}
+
+/// Returns the time for the resumes of 60 tokens of one view, which has stayed open if `is_view_open`.
+fn measure_resumes_of_one_view(is_view_open: bool) -> Duration {
+    let mut simulation = start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
+    let view = UserView { query: "pairs", team_id: 0, user_id: 0 };
+    insert_issues(&mut simulation, 1..=150, 0);
+    let client = Client::open_view(&mut simulation, view);
+    client.wait_for_answer(&mut simulation);
+    (1000..1060).for_each(|id| insert_issues(&mut simulation, [id], 0));
+    let tokens = client.take_tokens(&mut simulation);
+    if !is_view_open {
+        client.send_message(&mut simulation, json!({"type": "unsubscribe", "ids": [0]}));
+    }
+    simulation.run_for(60 * SECOND);
+    // Each poll takes 25 ms on average, which replaces millions of rows.
+    simulation.cluster.config.busy_duration_max = SECOND / 20;
+    let answer = Client::resume_view(&mut simulation, view, &tokens).wait_for_answer(&mut simulation);
+    assert_eq!(answer.reset_count, 0);
+    answer.delay
+}
+
+#[test]
+#[should_panic(expected = "TIME1: each resume token of a closed view gets its own evaluation")]
+fn share_the_work_of_many_resumes_of_a_closed_view() {
+    let [open_view_delay, delay] = [true, false].map(measure_resumes_of_one_view);
+    assert!(open_view_delay <= DELIVERY_DELAY_MAX, "{open_view_delay:?}");
+    assert!(delay <= 10 * SECOND, "TIME1: each resume token of a closed view gets its own evaluation: {delay:?}");
 }

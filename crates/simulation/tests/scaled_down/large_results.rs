@@ -106,6 +106,11 @@ fn deliver_within_2_s_a_commit_that_takes_1700_ms_on_the_link_of_the_engine() {
 /// Returns the slowest delivery to a connection with a small view and `own_view_count` of three large ones.
 /// Each large view belongs to another tenant, and together their deltas of `delta_bytes` exceed the gateway's link.
 fn measure_small_view_beside_deltas(delta_bytes: usize, own_view_count: i64) -> Duration {
+    measure_small_view_beside_views(delta_bytes, own_view_count, 1)
+}
+
+/// As `measure_small_view_beside_deltas`, but each of the other tenants has `tenant_view_count` views with such deltas.
+fn measure_small_view_beside_views(delta_bytes: usize, own_view_count: i64, tenant_view_count: i64) -> Duration {
     let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 1.0, ..Default::default() });
     // Random text, since a delta of up to 256 KiB is compressed.
     let text = Alphanumeric.sample_string(&mut simulation.cluster.network.random, delta_bytes);
@@ -113,7 +118,10 @@ fn measure_small_view_beside_deltas(delta_bytes: usize, own_view_count: i64) -> 
     deploy_queries(simulation, &format!("-- name: random_text\n{query_sql};"));
     let list_large_views =
         |count| (0..count).map(|team_id| UserView { query: "random_text", team_id, user_id: team_id + 1 });
-    let other_clients = Vec::from_iter(list_large_views(3).map(|view| Client::open_view(simulation, view)));
+    let other_clients = Vec::from_iter(list_large_views(3).map(|view| {
+        let views = (0..tenant_view_count).map(|index| UserView { user_id: view.user_id + 10 * index, ..view });
+        Client::connect(simulation, &Vec::from_iter(views.map(|view| (view, &Value::Null))))
+    }));
     let views = [UserView { team_id: 3, ..SMALL_VIEW }].into_iter().chain(list_large_views(own_view_count));
     let client = Client::connect(simulation, &Vec::from_iter(views.map(|view| (view, &Value::Null))));
     client.wait_for_answer(simulation);
@@ -166,4 +174,14 @@ fn deliver_in_time_to_a_connection_with_several_busy_views_of_medium_deltas() {
 fn deliver_in_time_to_a_connection_whose_busy_views_fill_their_buffers() {
     let delay = measure_small_view_beside_deltas(220_000, 3);
     assert!(delay <= 2 * SECOND, "T2: the wait for a common version overflows the buffer of a view: {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "T4: deltas below 2 KiB bypass the send window, and delay other tenants")]
+fn deliver_in_time_beside_small_deltas_that_exceed_the_link() {
+    // In both cases a commit causes 225 kB of deltas.
+    let [medium_delta_delay, delay] = [(3000, 75), (1500, 150)]
+        .map(|(delta_bytes, view_count)| measure_small_view_beside_views(delta_bytes, 0, view_count));
+    assert!(medium_delta_delay <= 2 * SECOND, "{medium_delta_delay:?}");
+    assert!(delay <= 2 * SECOND, "T4: deltas below 2 KiB bypass the send window, and delay other tenants: {delay:?}");
 }

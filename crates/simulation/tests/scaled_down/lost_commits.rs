@@ -1,8 +1,8 @@
-//! A wait for a commit that a restore of the log's disks has lost.
+//! A wait for a commit that the log lacks, after a restore of its disks or a reload.
 
 use livejoin_cluster::Role;
 use livejoin_progress::Version;
-use livejoin_simulation::{SimulationConfig, heal_faults};
+use livejoin_simulation::{Simulation, SimulationConfig, Upstream, heal_faults};
 use serde_json::{Value, json};
 
 use crate::SECOND;
@@ -58,5 +58,29 @@ fn confirm_no_commit_that_is_lost_with_copies_from_a_change_of_the_writer() {
     assert!(
         !is_lost_commit_confirmed(true),
         "A16b: a lost commit is confirmed, since a restored record has its version"
+    );
+}
+
+#[test]
+#[should_panic(expected = "U13: a client without outcome_unknown gets rewound for a commit that has survived")]
+fn report_no_surviving_commit_as_rewound_to_a_client_without_outcome_unknown() {
+    let config =
+        SimulationConfig { upstream: Upstream::Postgres, primary_count: 1, tab_count: 0, ..Default::default() };
+    let simulation = &mut Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let source = simulation.cluster.list_nodes(Role::Primary).start;
+    simulation.cluster.crash_process(source, false);
+    simulation.cluster.postgres.commit_operations(&[create_issue(1, 0, 1)]);
+    let version = Version::new(1, simulation.cluster.postgres.get_wal().get_end_lsn());
+    simulation.cluster.postgres.slot = None;
+    heal_faults(simulation);
+    simulation.run_for(10 * SECOND);
+    assert!(!simulation.history.is_lost_upstream(version));
+    let client = Client::connect_user(simulation, 0);
+    client.send_message(simulation, json!({"type": "sync", "version": version}));
+    simulation.run_for(SECOND);
+    assert!(
+        client.take_messages(simulation).iter().all(|message| message["type"] != "rewound"),
+        "U13: a client without outcome_unknown gets rewound for a commit that has survived"
     );
 }

@@ -7,9 +7,10 @@ use livejoin_primary::Request;
 use livejoin_progress::Version;
 use livejoin_simulation::{Query, Simulation, SimulationConfig, View};
 use livejoin_test_network::Conditions;
+use serde_json::Value;
 
 use crate::SECOND;
-use crate::client::{commit_operations, create_issue, insert_issues};
+use crate::client::{Client, UserView, commit_operations, create_issue, insert_issues, start_single_engine};
 
 const ROW_DURATION: Duration = Duration::from_micros(500);
 const TEAM_COUNT: i64 = 16;
@@ -230,4 +231,113 @@ fn fetch_no_single_parts_after_a_surge_of_commits() {
     });
     assert_eq!(steady_count, 0);
     assert_eq!(surge_count, 0, "U48: an engine that is behind fetches each part by its id");
+}
+
+/// Returns the slowest delivery from 10 s after the restart of an engine, under a load that has ended the standbys.
+fn measure_delivery_without_spare_time(has_crash: bool) -> Duration {
+    const ROWS_PER_SECOND: i64 = 700;
+    let mut scenario = Scenario::start(true);
+    scenario.run_load(ROWS_PER_SECOND, 25 * SECOND);
+    if has_crash {
+        let engine = scenario.simulation.cluster.list_nodes(Role::Engine).start;
+        scenario.simulation.cluster.crash_process(engine, false);
+        scenario.run_load(ROWS_PER_SECOND, SECOND);
+        scenario.simulation.cluster.start_process(engine).unwrap();
+    }
+    scenario.run_load(ROWS_PER_SECOND, RECOVERY_DURATION_MAX);
+    scenario.measure_slowest_delivery(ROWS_PER_SECOND, 2 * SECOND)
+}
+
+#[test]
+#[should_panic(expected = "TIME10: the lag after the crash of a fully busy engine outlasts 10 s")]
+fn recover_within_10_s_of_a_crash_while_the_engines_have_no_time_for_standbys() {
+    let [initial_delay, delay] = [false, true].map(measure_delivery_without_spare_time);
+    assert!(initial_delay <= DELIVERY_DELAY_MAX, "{initial_delay:?}");
+    assert!(
+        delay <= DELIVERY_DELAY_MAX,
+        "TIME10: the lag after the crash of a fully busy engine outlasts 10 s: {delay:?}"
+    );
+}
+
+/// Restarts all engines from their disks, once those have all rows.
+fn restart_engines(simulation: &mut Simulation, row_duration: Duration) {
+    simulation.run_for(100 * SECOND);
+    let cluster = &mut simulation.cluster;
+    cluster.config.engine_row_duration = row_duration;
+    cluster.list_nodes(Role::Engine).for_each(|engine| cluster.crash_process(engine, false));
+    cluster.list_nodes(Role::Engine).for_each(|engine| cluster.start_process(engine).unwrap());
+}
+
+/// Returns the time from the restart of the only engine until a connection with `view_count` views gets an update.
+fn measure_restart(view_count: i64) -> Duration {
+    let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
+    insert_issues(simulation, 1..=500, 0);
+    let create_view = |index| (UserView { query: "issue_count", team_id: 0, user_id: index }, &Value::Null);
+    let client = Client::connect(simulation, &Vec::from_iter((0..view_count).map(create_view)));
+    client.wait_for_answer(simulation);
+    restart_engines(simulation, ROW_DURATION / 5);
+    let (restarted_at, load_count) = (simulation.get_time(), simulation.cluster.engine_metrics.loaded_inputs.get());
+    insert_issues(simulation, [1000], 0);
+    while client.take_results(simulation).is_empty() {
+        assert!(simulation.get_time() - restarted_at < 120 * SECOND, "no update has arrived");
+        simulation.run_for(SECOND / 10);
+    }
+    assert_eq!(simulation.cluster.engine_metrics.loaded_inputs.get(), load_count);
+    simulation.get_time() - restarted_at
+}
+
+#[test]
+#[should_panic(expected = "TIME7: a restart of all engines evaluates every view again")]
+fn deliver_within_10_s_of_a_restart_of_all_engines_with_many_views() {
+    let [initial_delay, delay] = [20, 200].map(measure_restart);
+    assert!(initial_delay <= RECOVERY_DURATION_MAX, "{initial_delay:?}");
+    assert!(delay <= RECOVERY_DURATION_MAX, "TIME7: a restart of all engines evaluates every view again: {delay:?}");
+}
+
+/// Restarts both engines under a light load, and returns the moves per view of the next 20 s.
+fn count_moves_after_restart(row_duration: Duration) -> u64 {
+    const VIEW_COUNT: i64 = 50;
+    const ISSUE_COUNT: i64 = 100;
+    let mut scenario = Scenario::start(true);
+    scenario.simulation.cluster.config.engine_row_duration = Duration::from_nanos(1);
+    let create_stored_issue = |index| create_issue(1_000_000 + index, TEAM_COUNT + index / ISSUE_COUNT, 1);
+    commit_operations(&mut scenario.simulation, (0..VIEW_COUNT * ISSUE_COUNT).map(create_stored_issue));
+    for team_id in TEAM_COUNT..TEAM_COUNT + VIEW_COUNT {
+        let view = View { query: Query::IssueCounts, team_id, user_id: 0 };
+        scenario.simulation.tabs[(team_id % TEAM_COUNT) as usize].subscribe([view]);
+    }
+    restart_engines(&mut scenario.simulation, row_duration);
+    let moved_views = scenario.simulation.cluster.gateway_metrics.moved_views.clone();
+    let initial_count = moved_views.get();
+    scenario.run_load(40, 20 * SECOND);
+    (moved_views.get() - initial_count) / (TEAM_COUNT + VIEW_COUNT) as u64
+}
+
+#[test]
+#[should_panic(expected = "TIME11: unanswered views keep moving between two busy engines")]
+fn move_each_view_at_most_4_times_after_a_restart_of_both_engines() {
+    let [initial_count, move_count] = [ROW_DURATION / 10, ROW_DURATION].map(count_moves_after_restart);
+    assert!(initial_count <= 4, "{initial_count}");
+    assert!(move_count <= 4, "TIME11: unanswered views keep moving between two busy engines: {move_count} moves each");
+}
+
+/// Returns the delivery time of one transaction that inserts `row_count` issues into a count.
+fn measure_transaction(row_count: i64) -> Duration {
+    let config =
+        SimulationConfig { in_memory_probability: 1.0, engine_row_duration: ROW_DURATION / 5, ..Default::default() };
+    let simulation = &mut start_single_engine(config);
+    let client = Client::open_view(simulation, UserView { query: "issue_count", team_id: 0, user_id: 0 });
+    client.wait_for_answer(simulation);
+    insert_issues(simulation, 1..=row_count, 0);
+    let committed_at = simulation.get_time();
+    client.wait_for_answer(simulation);
+    simulation.get_time() - committed_at
+}
+
+#[test]
+#[should_panic(expected = "U55: a large transaction exceeds the delivery limit")]
+fn deliver_a_large_transaction_within_2_s() {
+    let [initial_delay, delay] = [1000, 20_000].map(measure_transaction);
+    assert!(initial_delay <= DELIVERY_DELAY_MAX, "{initial_delay:?}");
+    assert!(delay <= DELIVERY_DELAY_MAX, "U55: a large transaction exceeds the delivery limit: {delay:?}");
 }
