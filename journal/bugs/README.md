@@ -676,6 +676,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2602 | fixed | [a rewind kept a pipeline open whose rejection had been replayed](T2602-replayed-rejection-is-not-tracked.md) |
 | T2604 | fixed | [a tick hid the loss of a stored rejection](T2604-tick-hides-a-discarded-rejection.md) |
 | T2704 | fixed | [a stale connection confirmed a lost commit](T2704-stale-connection-confirms-a-lost-commit.md) |
+| T2705 | fixed | [the demo's counts disagreed with its cards after a failed move](T2705-demo-counts-after-a-failed-move.md) |
 | T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 
 ## Without a number

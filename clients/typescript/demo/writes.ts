@@ -8,11 +8,28 @@ import { type BoardRow, type IssueRow, type TeamMembersRow, queries } from "./qu
 
 export type IssueValues = Partial<Omit<IssueRow, "id">>;
 
+/** A pending change of an issue's status. */
+interface Move {
+  /** The status that the board shows without it. */
+  previousStatus: string;
+  nextMove?: Move;
+}
+
+interface Write {
+  method: string;
+  path: string;
+  body: object;
+  creation?: Creation;
+  /** Runs before the edits are undone. */
+  handleFailure?: () => void;
+}
+
 let nextTemporaryId = -1;
 /** Settles when the backend has answered every request so far. */
 let lastRequest: Promise<unknown> = Promise.resolve();
 /** The newest update of each `ISSUE COLUMN`. Only its failure is offered for a retry. */
 const lastUpdatesByField = new Map<string, IssueValues>();
+const lastMovesByIssue = new Map<Int64, Move>();
 
 /** The backend assigns the id of a new row, so that of an optimistic one is negative. */
 export const isTemporaryId = (id: Int64): boolean => Number(id) < 0;
@@ -26,7 +43,7 @@ export function createIssue(client: LiveClient, creation: Creation, status: stri
       board.insert(issue);
       board.sort(compareCards);
     });
-    addToCount(editQuery, status, 1);
+    addToCount(editQuery, () => status, 1);
   });
 }
 
@@ -36,13 +53,22 @@ export async function updateIssue(client: LiveClient, issue: Pick<IssueRow, "id"
   const isIssue = ({ id }: { id: Int64 }) => id === issue.id;
   setFailedValues(issue.id, values, false);
   for (const column of Object.keys(values)) lastUpdatesByField.set(`${issue.id} ${column}`, values);
+  const lastMove = lastMovesByIssue.get(issue.id);
+  // The board lacks the row of a closed issue, so a reopened one appears with its commit.
+  const move: Move = { previousStatus: lastMove?.previousStatus === "done" ? "done" : issue.status };
+  if (status !== undefined) {
+    if (lastMove) lastMove.nextMove = move;
+    lastMovesByIssue.set(issue.id, move);
+  }
+  function handleFailure() {
+    if (move.nextMove) move.nextMove.previousStatus = move.previousStatus;
+  }
   const isSaved = await sendWrite(
     client,
-    { method: "PATCH", path: `issues/${issue.id}`, body: values },
+    { method: "PATCH", path: `issues/${issue.id}`, body: values, handleFailure },
     (editQuery) => {
       editQuery(queries.issue, (result) => result.update(isIssue, values));
-      // The board lacks the row of a closed issue, so a reopened one appears with its commit.
-      if (issue.status === "done") return;
+      if (move.previousStatus === "done") return;
       editQuery(queries.board, (board) => {
         board.update(isIssue, (card) => ({
           title: title ?? card.title,
@@ -53,10 +79,11 @@ export async function updateIssue(client: LiveClient, issue: Pick<IssueRow, "id"
         board.sort(compareCards);
       });
       if (status === undefined) return;
-      addToCount(editQuery, issue.status, -1);
-      addToCount(editQuery, status, 1);
+      addToCount(editQuery, () => move.previousStatus, -1);
+      addToCount(editQuery, () => status, 1);
     },
   );
+  if (lastMovesByIssue.get(issue.id) === move) lastMovesByIssue.delete(issue.id);
   for (const [column, value] of Object.entries(values)) {
     if (lastUpdatesByField.get(`${issue.id} ${column}`) !== values) continue;
     lastUpdatesByField.delete(`${issue.id} ${column}`);
@@ -80,8 +107,9 @@ export function createComment(client: LiveClient, issueId: Int64, creation: Crea
   });
 }
 
-function addToCount(editQuery: EditQuery, status: string, difference: number): void {
+function addToCount(editQuery: EditQuery, getStatus: () => string, difference: number): void {
   editQuery(queries.status_counts, (counts) => {
+    const status = getStatus();
     const hasStatus = (row: { status: string }) => row.status === status;
     if (!counts.rows.some(hasStatus)) counts.insert({ status, issue_count: 0 });
     counts.update(hasStatus, (row) => ({ issue_count: row.issue_count + difference }));
@@ -100,14 +128,14 @@ function listMembers(client: LiveClient): readonly TeamMembersRow[] {
 /** Resolves to true once the results include the write, or to false if it has failed. */
 async function sendWrite(
   client: LiveClient,
-  { method, path, body, creation }: { method: string; path: string; body: object; creation?: Creation },
+  { method, path, body, creation, handleFailure }: Write,
   optimistic: (editQuery: EditQuery) => void,
 ): Promise<boolean> {
   // Concurrent requests could commit in any order, so each waits for the previous one.
   function send(mutationId: string) {
     const query = new URLSearchParams({ mutation_id: mutationId, ...(creation && { creation_key: creation.key }) });
     const request = lastRequest.then(() => callApi<{ version: Version }>(method, `${path}?${query}`, body));
-    lastRequest = request.catch(() => undefined);
+    lastRequest = request.catch(() => handleFailure?.());
     return request;
   }
   addPendingWrites(1);

@@ -523,6 +523,16 @@ describe("failed writes and long lists", () => {
     expect(await page.getByRole("alert").count()).toBe(0);
   });
 
+  test("the counts agree with the cards after the first of two moves fails", async () => {
+    const page = await openIssue("Move twice");
+    const waitForFirstWrite = await holdFirstWrite(page);
+    for (const label of ["In progress", "In review"]) await page.getByLabel("Status").selectOption(label);
+    await (await waitForFirstWrite()).abort();
+    await tabs[0].locator("[data-status=in_review] .card", { hasText: "Move twice" }).waitFor();
+    await waitForEarlierWrites(page, "After the second move");
+    expect((await readRecord(page)).disagreements).toEqual([]);
+  });
+
   test.each(["preact", "react"])(
     "comments that fail after their card is closed are kept, with %s",
     async (renderer) => {
