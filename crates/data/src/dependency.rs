@@ -14,4 +14,6 @@ pub enum Dependency {
     Function(String, String),
     /// The schema and the name of a type.
     Type(String, String),
+    /// The schema and the name of a collation.
+    Collation(String, String),
 }

@@ -43,11 +43,16 @@ pub struct NamedObjects {
     pub relation_schemas: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub type_schemas: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub collation_schemas: Vec<String>,
     /// One element per user-defined overload.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub function_schemas: Vec<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_builtin_function: bool,
+    /// The roles that lack `EXECUTE` on one of the built-in functions of this name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub builtin_denied_roles: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +60,7 @@ pub enum ObjectKind {
     Relation,
     Function,
     Type,
+    Collation,
 }
 
 impl ObjectKind {
@@ -63,6 +69,7 @@ impl ObjectKind {
             Self::Relation => Dependency::Relation,
             Self::Function => Dependency::Function,
             Self::Type => Dependency::Type,
+            Self::Collation => Dependency::Collation,
         };
         create_variant(schema_name.to_owned(), name.to_owned())
     }
@@ -75,6 +82,7 @@ impl NamedObjects {
             ObjectKind::Relation => &self.relation_schemas,
             ObjectKind::Function => &self.function_schemas,
             ObjectKind::Type => &self.type_schemas,
+            ObjectKind::Collation => &self.collation_schemas,
         };
         schema_names.iter().filter(|other| truncate_name(other) == truncate_name(schema_name)).count()
     }

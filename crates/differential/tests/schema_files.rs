@@ -415,6 +415,9 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
         "CREATE ROLE reader UNKNOWN_OPTION",
         "REVOKE SELECT ON notes FROM reader GRANTED BY staff CASCADE CONSTRAINTS",
         "REVOKE SELECT ON notes FROM staff reader",
+        "REVOKE EXECUTE ON FUNCTION lower(text) FROM PUBLIC",
+        "REVOKE ALL ON FUNCTION pg_catalog.current_setting(text) FROM PUBLIC",
+        "REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA pg_catalog FROM PUBLIC",
         "REASSIGN OWNED BY staff TO reader",
         "ALTER TABLE titles RENAME TO old_titles",
         "ALTER TABLE ntoes ENABLE ROW LEVEL SECURITY",
@@ -445,12 +448,20 @@ fn refuse_a_statement_about_access_that_is_not_understood_only_with_a_subscriber
 fn refuse_a_table_without_a_grant_in_a_file_that_mentions_no_privilege() {
     let schema = compile_schema("CREATE TABLE notes (id integer PRIMARY KEY)").unwrap();
     assert!(compile_query(schema, QUERIES[0]).is_none());
-    let schema_sql =
-        "CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE auth.users (id integer PRIMARY KEY)".to_owned();
+    let schema_sql = "CREATE TABLE notes (id integer PRIMARY KEY); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE TABLE auth.users (id integer PRIMARY KEY); ALTER TABLE auth.users ENABLE ROW LEVEL SECURITY;
+        CREATE TABLE secrets (id integer PRIMARY KEY);
+        CREATE VIEW own_secrets WITH (security_invoker) AS SELECT id FROM secrets;
+        CREATE SCHEMA private;
+        CREATE FUNCTION private.list_secrets() RETURNS TABLE (id integer) LANGUAGE sql STABLE SECURITY DEFINER
+            AS 'SELECT id FROM secrets';
+        CREATE POLICY listed ON notes USING (id IN (SELECT private.list_secrets()))"
+        .to_owned();
     let config_toml = Some("[row_level_security]\nrole = 'authenticated'".to_owned());
     let application =
         Application::compile(&ApplicationSource { schema_sql, queries_sql: String::new(), config_toml }, None).unwrap();
     let is_readable =
         |table| compile_query(application.get_schema().clone(), &format!("SELECT id FROM {table}")).is_some();
-    assert_eq!(["notes", "auth.users"].map(is_readable), [true, false]);
+    assert!(is_readable("notes"));
+    assert_eq!(["auth.users", "secrets", "own_secrets", "private.list_secrets()"].map(is_readable), [false; 4]);
 }

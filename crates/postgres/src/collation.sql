@@ -6,8 +6,11 @@ WITH named AS (
     FROM pg_collation c
     JOIN pg_namespace n ON n.oid = collnamespace
     CROSS JOIN LATERAL (VALUES (collname::text), (nspname || '.' || collname)) names (name)
-    WHERE collprovider <> 'd'
-        AND (name IN (SELECT json_array_elements_text(:names)) OR c.oid IN (SELECT attcollation FROM pg_attribute)
+    WHERE collprovider <> 'd' AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))
+        AND (name IN (SELECT json_array_elements_text(:names))
+            -- A function or the subscribers' role can find any of these on its own search path.
+            OR collname IN (SELECT json_array_elements_text(:names)) AND (nspname <> 'pg_catalog' OR NOT pg_collation_is_visible(c.oid))
+            OR c.oid IN (SELECT attcollation FROM pg_attribute)
             AND (name = collname) = pg_collation_is_visible(c.oid))
         AND (name <> collname OR pg_collation_is_visible(c.oid))
 )

@@ -8,6 +8,7 @@
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = c.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE kind = 'function' AND proname = name AND pronamespace = n.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_type WHERE kind = 'type' AND typname = name AND typnamespace = n.oid
+        UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_collation WHERE kind = 'collation' AND collname = name AND collnamespace = n.oid
         UNION ALL SELECT xmax, concat_ws(' ', oid, xmin) FROM pg_enum
             WHERE kind = 'type' AND enumtypid = (SELECT oid FROM pg_type WHERE typname = name AND typnamespace = n.oid)
         UNION ALL SELECT xmax, concat_ws(' ', roleid, member, xmin) FROM pg_auth_members WHERE kind = 'role' AND member = ANY(role_ids)

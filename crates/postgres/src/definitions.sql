@@ -123,7 +123,15 @@ SELECT json_build_object(
                 'function_schemas', coalesce(function_schemas, '{}'),
                 'type_schemas', ARRAY(
                     SELECT nspname FROM pg_type JOIN namespace n ON n.oid = typnamespace WHERE typname = identifier ORDER BY 1),
-                'has_builtin_function', EXISTS (SELECT FROM pg_proc WHERE proname = identifier AND oid < 16384)))
+                'collation_schemas', ARRAY(
+                    SELECT nspname FROM pg_collation JOIN namespace n ON n.oid = collnamespace
+                    WHERE collname = identifier AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())) ORDER BY 1),
+                'has_builtin_function', EXISTS (SELECT FROM pg_proc WHERE proname = identifier AND oid < 16384),
+                'builtin_denied_roles', ARRAY(
+                    SELECT DISTINCT rolname FROM pg_proc p, reader
+                    WHERE proname = identifier AND p.oid < 16384 AND proacl IS NOT NULL AND :role IS NOT NULL AND NOT rolsuper
+                        AND NOT EXISTS (SELECT FROM aclexplode(proacl) WHERE grantee = ANY(grantee_ids))
+                    ORDER BY 1)))
             FROM unnest(:identifiers) identifier
             LEFT JOIN (SELECT relname, array_agg(nspname ORDER BY nspname) AS relation_schemas FROM any_relation GROUP BY 1) relations
                 ON relname = identifier

@@ -24,7 +24,7 @@ const ROLES_SQL: &str = "SELECT CASE WHEN has_table_privilege('pg_authid', 'SELE
     ELSE '(SELECT *, NULL AS xmin, ''0''::xid AS xmax FROM pg_roles) roles' END";
 
 /// For each placeholder of `hidden_rows.sql`: the scan of the visible rows, and the indexes that it can use.
-const HIDDEN_ROW_SCANS: [(&str, &str, &[&str]); 6] = [
+const HIDDEN_ROW_SCANS: [(&str, &str, &[&str]); 7] = [
     (
         ":hidden_memberships",
         // With `= ANY`, the planner may filter all entries of the index that starts with the role.
@@ -35,6 +35,7 @@ const HIDDEN_ROW_SCANS: [(&str, &str, &[&str]); 6] = [
     (":hidden_policies", "pg_policy WHERE polrelid = c.oid", &["pg_policy_polrelid_polname_index"]),
     (":hidden_relations", "pg_class WHERE relname = name AND relnamespace = n.oid", &["pg_class_relname_nsp_index"]),
     (":hidden_functions", "pg_proc WHERE proname = name AND pronamespace = n.oid", &["pg_proc_proname_args_nsp_index"]),
+    (":hidden_collations", "pg_collation WHERE collname = name", &["pg_collation_name_enc_nsp_index"]),
     (":hidden_types", "pg_type WHERE typname = name AND typnamespace = n.oid", &["pg_type_typname_nsp_index"]),
 ];
 
@@ -51,7 +52,7 @@ pub(crate) fn build_hidden_count_sql(rows: &str, index_names: &[&str]) -> String
 
 /// The dependencies of some applications, by their object id in `fingerprint_items.sql`. Those ids descend from the
 /// highest one. If a table has such an id too, a change of either counts for both.
-pub(crate) struct WatchedDependencies(BTreeMap<u32, Dependency>);
+pub(crate) struct WatchedDependencies(pub BTreeMap<u32, Dependency>);
 
 impl WatchedDependencies {
     pub fn new(mappings: &[&Mapping]) -> Self {
@@ -81,6 +82,7 @@ impl WatchedDependencies {
             Dependency::Relation(schema, name) => ["relation", schema, name],
             Dependency::Function(schema, name) => ["function", schema, name],
             Dependency::Type(schema, name) => ["type", schema, name],
+            Dependency::Collation(schema, name) => ["collation", schema, name],
         });
         let format_column = |index: usize| format_name_array(rows.clone().map(|row| row[index]));
         let arrays = [format_id_array(self.list_object_ids()), format_column(0), format_column(1), format_column(2)];
@@ -94,6 +96,17 @@ impl WatchedDependencies {
         }
         let values = [(":dependency_rows", self.build_rows_sql()), (":roles", connection.query_text(ROLES_SQL).await?)];
         Ok(fill_template(&remove_comments(include_str!("definition_items.sql")), &values) + "\n")
+    }
+
+    /// Returns `role_lookups.sql`, or an empty array if `definition_items.sql` has the row versions of the roles.
+    pub async fn build_role_lookups_sql(&self, connection: &mut Connection) -> Result<String> {
+        let mut roles = Self(self.0.clone());
+        roles.0.retain(|_, dependency| matches!(dependency, Dependency::Role(_)));
+        if roles.0.is_empty() || connection.query_text(ROLES_SQL).await? == "pg_authid" {
+            return Ok("'[]'".to_owned());
+        }
+        let values = [(":dependency_rows", roles.build_rows_sql())];
+        Ok(fill_template(&remove_comments(include_str!("role_lookups.sql")), &values))
     }
 
     /// Returns `hidden_rows.sql`, which requires index scans.

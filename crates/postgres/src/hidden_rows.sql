@@ -15,6 +15,7 @@ FROM (
         WHEN c.oid IS NOT NULL THEN :hidden_policies
         WHEN kind = 'relation' THEN :hidden_relations
         WHEN kind = 'function' THEN :hidden_functions
+        WHEN kind = 'collation' THEN :hidden_collations
         WHEN kind = 'type' THEN :hidden_types END AS row_count
     FROM :dependency_rows OFFSET 0) counts
 WHERE row_count > 0)

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::binder::{COLLATION_MISMATCH_TEXT, bind_statement};
 use crate::collation_names::define_system_collations;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
+use crate::finalization::CHECKED_FILES_VERSION;
 use crate::guard::{apply_guard, check_guard_form};
 use crate::mutation_query::{MUTATION_QUERY_NAME, compile_mutation_query};
 use crate::query::Query;
@@ -33,6 +34,8 @@ pub struct Application {
     pub writer_state: WriterState,
     /// The value of `now()` at a version without a tick, as after a rewind to before the deploy of its first reader.
     pub initial_time_us: Option<i64>,
+    /// Whether this build has compiled the files for a log whose cluster version also admits `540a432`.
+    pub(crate) has_checked_files: bool,
     schema: Arc<Schema>,
     queries_sql: String,
     /// In file order.
@@ -100,6 +103,9 @@ struct EncodedApplication {
     writer_state: WriterState,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     initial_time_us: Option<i64>,
+    /// `540a432` ignores it, and omits it from each application that it stores.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_checked_files: bool,
     schema: Arc<Schema>,
     queries_sql: String,
 }
@@ -179,9 +185,18 @@ impl Application {
                 result.err().map(|error| error.attach_source(QUERIES_FILE_NAME, application.get_queries_sql())),
             );
         }
-        errors.extend(list_unrestricted_queries(source, &application)?.into_values());
-        CompileError::check_none(errors)?;
-        Ok(Self { warnings, row_security_table_names: file.row_security_tables.into_keys().collect(), ..application })
+        // The files are not stored, so they must also pass the rules that apply once the upgrade is finalized.
+        let mut unrestricted_queries = list_unrestricted_queries(source, &application)?;
+        if let Some(finalized) = application.compile_finalized() {
+            unrestricted_queries.extend(list_unrestricted_queries(source, &finalized)?);
+        }
+        CompileError::check_none(errors.into_iter().chain(unrestricted_queries.into_values()))?;
+        Ok(Self {
+            has_checked_files: previous.is_some() && application.schema.cluster_version < CHECKED_FILES_VERSION,
+            warnings,
+            row_security_table_names: file.row_security_tables.into_keys().collect(),
+            ..application
+        })
     }
 
     /// Compiles the contents of `queries.sql` against a given schema.
@@ -212,6 +227,7 @@ impl Application {
         Ok(Self {
             writer_state: WriterState::default(),
             initial_time_us: None,
+            has_checked_files: false,
             schema,
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
@@ -232,6 +248,7 @@ impl Application {
         Self {
             writer_state: self.writer_state.clone(),
             initial_time_us: self.initial_time_us,
+            has_checked_files: self.has_checked_files,
             ..application.expect("the queries were split before")
         }
     }
@@ -241,6 +258,7 @@ impl Application {
         let encoded = EncodedApplication {
             writer_state: self.writer_state.clone(),
             initial_time_us: self.initial_time_us,
+            has_checked_files: self.has_checked_files,
             schema: self.schema.clone(),
             queries_sql: self.queries_sql.clone(),
         };
@@ -257,10 +275,15 @@ impl Application {
 
     /// As `decode`, but calls `edit_schema` before the queries are compiled.
     pub fn decode_with(bytes: &[u8], edit_schema: impl FnOnce(&mut Schema)) -> Result<Self, DecodeError> {
-        let EncodedApplication { writer_state, initial_time_us, mut schema, queries_sql } =
+        let EncodedApplication { writer_state, initial_time_us, has_checked_files, mut schema, queries_sql } =
             EncodedApplication::decode(bytes)?;
         edit_schema(Arc::make_mut(&mut schema));
-        let application = Self { writer_state, initial_time_us, ..Self::compile_each_query(schema, &queries_sql)? };
+        let application = Self {
+            writer_state,
+            initial_time_us,
+            has_checked_files,
+            ..Self::compile_each_query(schema, &queries_sql)?
+        };
         let has_unverified_rows = bytes[0] == 1 && application.is_from_postgres();
         Ok(if has_unverified_rows { application.mark_tables_unverified() } else { application })
     }

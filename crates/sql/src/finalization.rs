@@ -1,4 +1,4 @@
-//! Decides whether raising the cluster version, which cannot be undone, would end subscriptions.
+//! Decides whether raising the cluster version, which cannot be undone, would end subscriptions or keep a leak.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +7,10 @@ use livejoin_data::Schema;
 use livejoin_progress::{ProtocolRange, ProtocolVersion};
 
 use crate::application::{Application, RefusedQuery};
-use crate::row_security::list_unrestricted_queries;
+use crate::row_security::{list_unrestricted_queries, may_replace_policies};
+
+/// The first cluster version at which no writer skips an access clause of `schema.sql`, or accepts an unrestricted query.
+pub(crate) const CHECKED_FILES_VERSION: ProtocolVersion = 13;
 
 /// Why a query is refused only until the cluster version is raised.
 pub const UNFINALIZED_REFUSAL: &str =
@@ -17,6 +20,18 @@ impl RefusedQuery {
     pub fn is_awaiting_finalization(&self) -> bool {
         self.cause.message.contains(UNFINALIZED_REFUSAL)
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FinalizationError {
+    #[error(transparent)]
+    RefusedQueries(UpgradeRefusals),
+    #[error(
+        "an earlier release deployed this application without applying all of its access rules, and the log does not store \
+         schema.sql or livejoin.toml. Nothing has changed. Run `livejoin deploy` with this release, even if the files are \
+         unchanged, and then repeat `livejoin finalize-upgrade`."
+    )]
+    UncheckedFiles,
 }
 
 /// The served queries that `cluster_version` refuses.
@@ -39,21 +54,34 @@ impl fmt::Display for UpgradeRefusals {
 }
 
 impl Application {
+    /// Returns the same queries at the newest cluster version, or `None` if they have that version.
+    pub(crate) fn compile_finalized(&self) -> Option<Self> {
+        let cluster_version = ProtocolRange::get_supported().max;
+        (cluster_version > self.get_schema().cluster_version)
+            .then(|| self.replace_schema(Schema { cluster_version, ..Schema::clone(self.get_schema()) }))
+    }
+
     /// Returns an addition to the error of a deploy, if some queries are refused only until the upgrade is finalized.
     pub fn format_finalization_hint(&self) -> Option<String> {
-        let cluster_version = ProtocolRange::get_supported().max;
-        if self.list_refused_queries().is_empty() || cluster_version <= self.get_schema().cluster_version {
-            return None;
-        }
-        let next = self.replace_schema(Schema { cluster_version, ..Schema::clone(self.get_schema()) });
+        self.list_refused_queries().first()?;
+        let next = self.compile_finalized()?;
         let names = self.list_refused_queries().iter().map(|refused| refused.name.as_str());
         let names = Vec::from_iter(names.filter(|name| next.get_query(name).is_ok()));
         let hint = "these queries are accepted once `livejoin finalize-upgrade` has run";
         (!names.is_empty()).then(|| format!("{hint}: {}", names.join(", ")))
     }
 
-    /// Fails if a query that compiles at the present cluster version is refused at `cluster_version`.
-    pub fn check_cluster_version(&self, cluster_version: ProtocolVersion) -> Result<(), UpgradeRefusals> {
+    /// Returns whether an earlier release has compiled files with access rules that are not stored, and so cannot be checked again.
+    /// `next` has the same queries at a higher cluster version.
+    fn has_unchecked_files(&self, next: &Self) -> bool {
+        self.get_schema().cluster_version < CHECKED_FILES_VERSION
+            && !self.has_checked_files
+            && !self.is_from_postgres()
+            && (self.get_schema().definitions.subscriber.is_some() || may_replace_policies(next))
+    }
+
+    /// Fails if a query that compiles at the present cluster version is refused at `cluster_version`, or might be with its files.
+    pub fn check_cluster_version(&self, cluster_version: ProtocolVersion) -> Result<(), FinalizationError> {
         if cluster_version <= self.get_schema().cluster_version {
             return Ok(());
         }
@@ -64,6 +92,9 @@ impl Application {
         let unrestricted_queries = source.and_then(|it| list_unrestricted_queries(it, &next).ok()).unwrap_or_default();
         let causes = refusals.chain(unrestricted_queries).filter(|(name, _)| self.get_query(name).is_ok());
         let causes = BTreeMap::from_iter(causes.map(|(name, cause)| (name, cause.message)));
-        if causes.is_empty() { Ok(()) } else { Err(UpgradeRefusals { cluster_version, causes }) }
+        if !causes.is_empty() {
+            return Err(FinalizationError::RefusedQueries(UpgradeRefusals { cluster_version, causes }));
+        }
+        if self.has_unchecked_files(&next) { Err(FinalizationError::UncheckedFiles) } else { Ok(()) }
     }
 }

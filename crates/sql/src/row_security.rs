@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::Schema;
+use livejoin_data::{Schema, Table};
 
 use crate::application::Application;
 use crate::binder::bind_statement;
 use crate::error::{CompileError, SqlError};
 use crate::guard::list_unrestricted_tables;
 use crate::names::{find_table_key, parse_name};
+use crate::query::Query;
 use crate::query_file::{QueryText, split_queries};
 use crate::source::{ApplicationSource, CONFIG_FILE_NAME, QUERIES_FILE_NAME};
-use crate::type_name::collect_enum_types;
+use crate::type_name::{UserTypes, collect_enum_types};
 
 /// Returns an error, by query name, for each query that reads a table of `replaced_by_queries` and would return the same
 /// rows to every client without saying so. `application` was compiled from `source`.
@@ -21,20 +22,12 @@ pub fn list_unrestricted_queries(
 ) -> Result<BTreeMap<String, CompileError>, CompileError> {
     let (schema, queries_sql) = (application.get_schema(), application.get_queries_sql());
     let table_names = list_replaced_tables(source, schema)?;
+    if table_names.is_empty() {
+        return Ok(BTreeMap::new());
+    }
     let user_types = collect_enum_types(schema);
     let find_error = |text: QueryText| {
-        let query = application.get_query(&text.name).ok()?;
-        if table_names.is_empty() || text.is_public || query.guard.is_some() || application.is_guard(query) {
-            return None;
-        }
-        let statements = match &query.shapes {
-            Some(shapes) => shapes.bind_smallest_shapes(),
-            None => bind_statement(schema, &user_types, &text.tokens).map(|statement| vec![statement]),
-        };
-        let statements = statements.expect("the query was compiled before");
-        let table_ids = Vec::from_iter(statements.iter().flat_map(list_unrestricted_tables).map(|it| it.table));
-        let used_ids = query.list_used_columns().into_keys().filter(|id| table_ids.contains(id));
-        let mut tables = used_ids.filter_map(|id| schema.get_table(id));
+        let mut tables = list_exposed_tables(application, &user_types, &text).into_iter();
         let table = tables.find(|table| table_names.contains(&table.name))?;
         let message = format!(
             "query \"{}\" reads table \"{}\", whose row level security the queries replace, but has no guard, and \
@@ -45,6 +38,35 @@ pub fn list_unrestricted_queries(
         Some((text.name, SqlError::new(text.location, message).attach_source(QUERIES_FILE_NAME, queries_sql)))
     };
     Ok(split_queries(queries_sql).expect("the queries were split before").into_iter().filter_map(find_error).collect())
+}
+
+/// Returns whether `540a432` may have accepted a query of `application` that [`list_unrestricted_queries`] refuses. That
+/// release required a claim for each table of `replaced_by_queries`, except for one that only a declared filter reads.
+pub fn may_replace_policies(application: &Application) -> bool {
+    let has_claim = |query: &Query| query.parameters.iter().any(|parameter| parameter.claim.is_some());
+    let has_any_claim = application.list_queries().iter().any(|query| has_claim(query));
+    let user_types = collect_enum_types(application.get_schema());
+    split_queries(application.get_queries_sql()).expect("the queries were split before").iter().any(|text| {
+        application.get_query(&text.name).is_ok_and(|it| has_claim(it) || has_any_claim && it.shapes.is_some())
+            && !list_exposed_tables(application, &user_types, text).is_empty()
+    })
+}
+
+/// Returns the tables that the query `text` reads without a guard, a condition on a claim or `-- allow: public`.
+fn list_exposed_tables<'a>(application: &'a Application, user_types: &UserTypes, text: &QueryText) -> Vec<&'a Table> {
+    let schema = application.get_schema();
+    let Ok(query) = application.get_query(&text.name) else { return Vec::new() };
+    if text.is_public || query.guard.is_some() || application.is_guard(query) {
+        return Vec::new();
+    }
+    let statements = match &query.shapes {
+        Some(shapes) => shapes.bind_smallest_shapes(),
+        None => bind_statement(schema, user_types, &text.tokens).map(|statement| vec![statement]),
+    };
+    let statements = statements.expect("the query was compiled before");
+    let table_ids = Vec::from_iter(statements.iter().flat_map(list_unrestricted_tables).map(|it| it.table));
+    let used_ids = query.list_used_columns().into_keys().filter(|id| table_ids.contains(id));
+    used_ids.filter_map(|id| schema.get_table(id)).collect()
 }
 
 /// Returns the names that the tables of `replaced_by_queries` have in `schema`.

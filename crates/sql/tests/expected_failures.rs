@@ -28,31 +28,10 @@ fn refuse_a_guarded_query_that_joins_a_column_of_another_meaning() {
 }
 
 #[test]
-#[should_panic(expected = "U28: ")]
-fn refuse_a_guarded_query_that_joins_by_an_inequality() {
-    let query = "-- allow: is_owner\nSELECT title FROM projects p JOIN issues ON project_id <> p.id WHERE p.id = :id";
-    assert!(!is_accepted("", &format!("{query};\n{GUARD}"), "", "join"), "U28: any comparison joins a table");
-}
-
-#[test]
-#[should_panic(expected = "E11: ")]
-fn refuse_a_stored_unrestricted_query_of_a_table_whose_policies_are_replaced() {
-    let source = ApplicationSource {
-        schema_sql: format!("{SCHEMA} ALTER TABLE issues ENABLE ROW LEVEL SECURITY"),
-        queries_sql: "-- name: result\nSELECT title FROM issues WHERE project_id = :jwt_project".to_owned(),
-        config_toml: Some("[row_level_security]\nreplaced_by_queries = ['issues']".to_owned()),
-    };
-    // `540a432` deploys the query with this condition.
-    let stored = String::from_utf8(Application::compile(&source, None).unwrap().encode()).unwrap();
-    let stored = stored.replace("project_id = :jwt_project", ":jwt_project::int IS NOT NULL");
-    let application = Application::decode(stored.as_bytes()).unwrap();
-    assert!(application.get_query("result").is_err(), "E11: the stored application lacks replaced_by_queries");
-}
-
-#[test]
 #[should_panic(expected = "U29: ")]
-fn refuse_a_table_without_a_grant_to_a_role_that_has_a_name_of_supabase() {
-    let is_readable = is_accepted("", "SELECT id FROM issues", ROLE_CONFIG, "permission denied");
+fn refuse_a_view_without_a_grant_to_a_role_that_has_a_name_of_supabase() {
+    let statements = "CREATE VIEW titles AS SELECT title FROM issues";
+    let is_readable = is_accepted(statements, "SELECT title FROM titles", ROLE_CONFIG, "permission denied");
     assert!(!is_readable, "U29: the default privileges of Supabase are assumed");
 }
 

@@ -405,8 +405,33 @@ fn refuse_a_table_that_is_not_joined_to_the_guarded_rows() {
 }
 
 #[test]
+fn refuse_a_table_that_is_joined_only_by_an_exclusion() {
+    let conditions = [
+        "project_id <> p.id",
+        "p.id != project_id + 0",
+        "NOT project_id = p.id",
+        "project_id IS DISTINCT FROM p.id",
+        "project_id NOT IN (p.id, 0)",
+        "project_id <> ALL (ARRAY[p.id])",
+        "NOT project_id = ANY (ARRAY[p.id])",
+        "path <> :jwt_sub",
+        "project_id <> p.id AND origin_id <> p.id",
+    ];
+    let is_refused = |condition: &&str| {
+        let query = format!("SELECT path FROM projects p JOIN issues i ON {condition} WHERE p.id = :id");
+        find_key_error(&query).is_some_and(|it| it.contains("does not join \"i\""))
+    };
+    assert_eq!(Vec::from_iter(conditions.into_iter().filter(|condition| !is_refused(condition))), [""; 0]);
+}
+
+#[test]
 fn accept_a_table_that_is_joined_to_the_guarded_rows_or_to_a_claim() {
     let queries = [
+        "SELECT path FROM projects p JOIN issues i ON origin_id <> p.id AND project_id = p.id WHERE p.id = :id",
+        "SELECT path $own AND origin_id <> (SELECT id FROM projects WHERE is_public LIMIT 1)",
+        "SELECT path $own AND origin_id <> (SELECT max(id) FROM projects)",
+        "SELECT path $own AND origin_id <> ALL (SELECT id FROM projects)",
+        "SELECT path $own AND origin_id = ALL (SELECT id FROM projects)",
         "SELECT path FROM projects p, issues i WHERE p.id = :id AND project_id = p.id AND i.id = :issue",
         "SELECT path FROM projects p JOIN issues i ON path LIKE owner_id || '%' WHERE p.id = :id",
         "SELECT path FROM projects p JOIN issues i ON project_id = p.id OR project_id IS NULL WHERE p.id = :id",
@@ -748,7 +773,8 @@ fn accept_a_guarded_query_whose_policy_reads_an_unjoined_table() {
         let schema_sql = format!(
             "{SCHEMA}; CREATE TABLE settings (id int PRIMARY KEY, shows_drafts boolean);
             CREATE TABLE issues (id int PRIMARY KEY, author_id text, is_draft boolean);
-            ALTER TABLE issues ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON issues USING ({policy})"
+            ALTER TABLE issues ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON issues USING ({policy});
+            GRANT SELECT ON members, settings, issues TO authenticated"
         );
         let queries_sql = format!(
             "-- name: result\n-- allow: is_member\nSELECT id FROM issues WHERE author_id = :author AND ({condition});

@@ -411,7 +411,6 @@ fn assume_a_reverted_role_attribute_in_a_gap_whose_commits_are_dated_in_the_futu
 
 /// A round is inconclusive if its checks are over 2 s apart, so the source is paused for one round trip only.
 #[test]
-#[should_panic(expected = "LEAK6: a role attribute that is reverted between two checks is not applied")]
 fn apply_a_role_attribute_that_is_reverted_between_two_checks() {
     let mut history = History::start("livejoin", Release::Current);
     let [statement, reversal] = ROLE_ATTRIBUTE;
@@ -461,6 +460,23 @@ fn apply_the_label_of_an_enum_that_only_a_policy_uses_to_no_other_version() {
         CREATE POLICY by_label ON docs AS RESTRICTIVE USING (id::text <> '0'::level::text)",
     );
     let migration = ["ALTER TYPE level RENAME VALUE '0' TO '2'", "ALTER TYPE level RENAME VALUE '2' TO '0'"];
+    for migrations in [&[migration, migration][..], &[migration], &[migration]] {
+        history.wait_for_results();
+        history.toggle_in_backlog(Recovery::Resume, migrations);
+    }
+    history.check_results();
+}
+
+#[test]
+fn apply_a_renamed_collation_to_no_other_version() {
+    let mut history = History::start("postgres", Release::Current);
+    history.commit_transaction(
+        "CREATE COLLATION first FROM \"C\"; CREATE COLLATION second FROM \"en-x-icu\";
+        CREATE FUNCTION has_byte_order() RETURNS boolean LANGUAGE sql STABLE AS $$SELECT 'B' < 'a' COLLATE first$$;
+        CREATE POLICY ordered ON docs AS RESTRICTIVE USING (id <> 2 OR has_byte_order())",
+    );
+    let migration = ["ALTER COLLATION first RENAME TO other; ALTER COLLATION second RENAME TO first;
+        ALTER COLLATION other RENAME TO second"; 2];
     for migrations in [&[migration, migration][..], &[migration], &[migration]] {
         history.wait_for_results();
         history.toggle_in_backlog(Recovery::Resume, migrations);

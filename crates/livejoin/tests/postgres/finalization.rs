@@ -82,3 +82,24 @@ fn finalize_only_after_the_refused_queries_of_a_postgres_source_are_corrected() 
     let database = Database::start(SCHEMA);
     check_finalization(Some(&database.server.get_url()));
 }
+
+#[test]
+fn finalize_only_after_the_policies_of_the_simulated_primary_are_deployed_again() {
+    let directory = create_application("SELECT id FROM items");
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); GRANT SELECT ON items TO member";
+    fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+    fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nrole = 'member'").unwrap();
+    let mut cluster = Cluster::spawn_with_arguments(directory, SMALL_CLUSTER, Release::Previous);
+    cluster.wait_for_manifest();
+    cluster.wait_for_readiness();
+    cluster.release = Release::Current;
+    cluster.restart_with_files(|| {});
+    cluster.wait_for_readiness();
+
+    let error = finalize_upgrade(&cluster).unwrap_err();
+    assert!(error.contains("even if the files are unchanged"), "{error}");
+    run_command(&cluster, "deploy --app=.").unwrap();
+    assert_eq!(get_cluster_version(&cluster), 12);
+    finalize_upgrade(&cluster).unwrap();
+    assert_eq!(get_cluster_version(&cluster), 13);
+}

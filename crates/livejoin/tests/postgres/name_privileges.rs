@@ -67,6 +67,76 @@ fn refuse_a_query_from_the_commit_that_takes_a_schema_from_its_role() {
 }
 
 #[test]
+fn refuse_a_query_from_the_commit_that_revokes_a_built_in_function() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} CREATE VIEW lengths AS SELECT length(name) FROM items; GRANT SELECT ON lengths TO member;
+        CREATE FUNCTION get_upper(text) RETURNS text SECURITY DEFINER RETURN upper($1);
+        REVOKE EXECUTE ON FUNCTION upper(text), md5(text) FROM PUBLIC; GRANT EXECUTE ON FUNCTION md5(text) TO member"
+    ));
+    let cases = [
+        ("SELECT lower(name) FROM items", "lower(text) FROM PUBLIC"),
+        ("SELECT * FROM lengths", "length(text) FROM PUBLIC"),
+        ("SELECT pg_catalog.sum(id) FROM items", "sum(integer) FROM PUBLIC"),
+        ("SELECT md5(get_upper(name)) FROM items", "md5(text) FROM member"),
+    ];
+    let cluster = start_cluster_with(&database, &cases.map(|(sql, _)| sql), &["--primary-arg=--migration-timeout=0s"]);
+    let (mut client, claims) = (try_connect(&database.server.get_url()).unwrap(), json!({"sub": "1"}));
+    let mut version = commit_mutation(&database, &cluster, cases.len(), "SELECT");
+    for (index, (sql, privilege)) in cases.into_iter().enumerate() {
+        let response = query_with_params(&cluster, index, &json!({}), &claims, &version);
+        assert!(
+            response["rows"].is_array() && try_query_postgres(&mut client, sql, &claims).is_ok(),
+            "{sql}: {response}"
+        );
+        version = commit_mutation(&database, &cluster, index, &format!("REVOKE EXECUTE ON FUNCTION {privilege}"));
+        assert!(try_query_postgres(&mut client, sql, &claims).is_err(), "{privilege}");
+        let response = query_with_params(&cluster, index, &json!({}), &claims, &version);
+        assert!(response.to_string().contains("may not execute function"), "{privilege}: {response}");
+    }
+}
+
+#[test]
+fn resolve_a_collation_on_the_search_path_of_its_function_and_role() {
+    let create_function = |name: &str, clause: &str, collation: &str| {
+        format!(
+            "CREATE FUNCTION {name}() RETURNS boolean LANGUAGE sql STABLE {clause} AS $$SELECT 'B' < 'a' COLLATE {collation}$$;"
+        )
+    };
+    let functions = [
+        create_function("on_own_path", "SET search_path = app", "sorting"),
+        create_function("on_unusable_path", "SET search_path = private, public", "sorting"),
+        create_function("as_definer", "SECURITY DEFINER SET search_path = private, public", "sorting"),
+        create_function("hiding_built_in", "SET search_path = app, pg_catalog", "\"C\""),
+        create_function("in_private", "", "private.sorting"),
+    ];
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} CREATE SCHEMA app; CREATE SCHEMA private; GRANT USAGE ON SCHEMA app TO member;
+        CREATE COLLATION sorting FROM \"C\"; CREATE COLLATION \"en-x-icu\" FROM \"C\";
+        CREATE COLLATION app.sorting FROM \"de-x-icu\"; CREATE COLLATION app.\"C\" FROM \"de-x-icu\";
+        CREATE COLLATION private.sorting FROM \"de-x-icu\"; ALTER TABLE items ALTER name TYPE text COLLATE sorting;
+        CREATE VIEW parsed AS SELECT 'B' < 'a' COLLATE private.sorting; GRANT SELECT ON parsed TO member; {}",
+        functions.concat()
+    ));
+    let queries = [
+        "SELECT on_own_path(), on_unusable_path(), as_definer(), hiding_built_in() FROM items",
+        "SELECT 'B' < 'a' COLLATE public.\"en-x-icu\" AS own, 'B' < 'a' COLLATE \"en-x-icu\" AS built_in FROM items",
+        "SELECT name < label FROM items, (SELECT 'a' COLLATE public.sorting AS label) labels",
+        "SELECT parsed.* FROM items, parsed",
+    ];
+    let cluster = start_cluster_with(&database, &queries, &[]);
+    let (mut client, claims) = (try_connect(&database.server.get_url()).unwrap(), json!({"sub": "1"}));
+    let version = commit_mutation(&database, &cluster, 0, "SELECT");
+    for (index, sql) in queries.into_iter().enumerate() {
+        let rows = sort_rows(&query_with_params(&cluster, index, &json!({}), &claims, &version)["rows"]);
+        assert_eq!(rows, sort_rows(&try_query_postgres(&mut client, sql, &claims).unwrap()), "{sql}");
+    }
+    for sql in ["SELECT in_private() FROM items", "SELECT name < 'a' COLLATE private.sorting FROM items"] {
+        assert!(try_query_postgres(&mut client, sql, &claims).is_err(), "{sql}");
+        check_query(&database.server.get_url(), sql, Some("may not use schema \"private\""));
+    }
+}
+
+#[test]
 fn apply_the_privileges_of_a_role_whose_name_is_truncated() {
     let role = "subscriber_".repeat(7);
     let database = Database::start(&format!("{ITEMS_SQL} CREATE ROLE {role} IN ROLE member"));

@@ -13,6 +13,7 @@ mod progress;
 mod publication;
 mod refusal_timer;
 mod revert_guard;
+mod role_cache;
 mod schema_guard;
 pub(crate) mod slot_lock;
 mod slot_start;

@@ -17,10 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use super::check_budget::CheckBudget;
 use super::revert_guard::{INDEX_SCAN_SETTINGS_SQL, RevertGuard, TableStates};
+use super::role_cache::RoleCache;
 use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
@@ -64,7 +66,9 @@ pub(super) struct SchemaGuard {
     hidden_rows: Option<DependencyStates>,
     /// Those results that have differed from their predecessor, until they are taken.
     hidden_row_updates: Vec<DependencyStates>,
-    fingerprint_sql: String,
+    role_cache: RoleCache,
+    /// `fingerprint.sql`, followed by the column of `role_lookups.sql`.
+    check_sql: String,
     fingerprint: String,
     object_hashes_sql: String,
     object_hashes: BTreeMap<u32, String>,
@@ -143,6 +147,9 @@ impl SchemaGuard {
             (":fingerprint_items", items_sql.clone()),
         ];
         let fingerprint_sql = fill_template(&fingerprint_sql, &values);
+        // Only a check may look the roles up, since that removes the trace of a change.
+        let role_lookups_sql = dependencies.build_role_lookups_sql(connection).await?;
+        let check_sql = format!("SELECT *, {role_lookups_sql} FROM (\n{fingerprint_sql}\n) fingerprint");
         let object_hashes_sql = format!(
             "SELECT coalesce(json_object_agg(object_id, hash), '{{}}') FROM (
                 SELECT object_id, sum(hashtextextended(item, 0))::text AS hash FROM\n{items_sql}
@@ -154,7 +161,8 @@ impl SchemaGuard {
             hidden_rows: None,
             hidden_row_updates: Vec::new(),
             fingerprint: connection.query_text(&fingerprint_sql).await?,
-            fingerprint_sql,
+            role_cache: RoleCache::default(),
+            check_sql,
             object_hashes: connection.query_json(&object_hashes_sql).await?,
             object_hashes_sql,
             reverts,
@@ -186,13 +194,14 @@ impl SchemaGuard {
 
     /// Must precede the checks on the same connection.
     pub async fn prepare_statement(&self, connection: &mut Connection) -> Result<()> {
-        let sql = format!("DEALLOCATE ALL; PREPARE read_fingerprint AS {}", self.fingerprint_sql);
+        let sql = format!("DEALLOCATE ALL; PREPARE read_fingerprint AS {}", self.check_sql);
         connection.execute(&sql).await.map(drop)
     }
 
     /// Continues as `successor`, which was read later.
     pub async fn replace_with(&mut self, connection: &mut Connection, successor: Self) -> Result<()> {
-        *self = Self { slow_xids: std::mem::take(&mut self.slow_xids), ..successor };
+        let (slow_xids, role_cache) = (std::mem::take(&mut self.slow_xids), std::mem::take(&mut self.role_cache));
+        *self = Self { slow_xids, role_cache, ..successor };
         self.prepare_statement(connection).await?;
         self.check_reverts(connection).await
     }
@@ -283,8 +292,11 @@ impl SchemaGuard {
         let result = connection.execute(&format!("{INDEX_SCAN_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
         let duration_us = get_text(&result, 0, 7)?.parse().unwrap_or_default();
         self.budget.record_check(Duration::from_micros(duration_us), Instant::now());
-        let texts: BTreeMap<u32, String> = serde_json::from_str(&get_text(&result, 0, 5)?)
-            .map_err(|error| SourceError::Response(error.to_string()))?;
+        let mut texts: BTreeMap<u32, String> = parse_column(&result, 5)?;
+        // The previous row version of such a role is a hidden row. The time makes its text differ from any earlier one.
+        for object_id in self.role_cache.record_lookups(parse_column(&result, 9)?) {
+            texts.insert(object_id, format!("evicted before {}", get_text(&result, 0, 8)?));
+        }
         let mut hidden_rows = self.dependencies.select_states(texts);
         hidden_rows.extend(result.get_value(0, 6).map(|count| (OVERLOADS_DEPENDENCY_ID, count)));
         if self.hidden_rows.as_ref() != Some(&hidden_rows) {
@@ -311,6 +323,10 @@ fn list_substitute_ids(mapping: &Mapping) -> impl Iterator<Item = u32> {
     (mapping.tables.iter().map(|table| &table.upstream))
         .filter(move |table| names.is_some_and(|it| it.absent_table_schemas.contains_key(&table.sql_name.name)))
         .map(|table| table.id)
+}
+
+fn parse_column<T: DeserializeOwned>(result: &QueryResult, index: usize) -> Result<T> {
+    serde_json::from_str(&get_text(result, 0, index)?).map_err(|error| SourceError::Response(error.to_string()))
 }
 
 fn parse_pending_changes(result: &QueryResult) -> Result<Vec<PendingChange>> {

@@ -12,9 +12,7 @@ use sqlparser::tokenizer::Location;
 
 use super::aggregate::{AggregateSyntax, Aggregation};
 use super::scope::{Scope, get_name};
-use super::syntax::{
-    as_special_call, get_trim_function, locate_expression, read_name_parts, read_object_name, strip_parentheses,
-};
+use super::syntax::{as_special_call, get_trim_function, locate_expression, read_name_parts, strip_parentheses};
 use super::whole_row::{convert_wildcards, create_whole_row_error, list_row_arguments};
 use super::window::{WindowCalls, is_window_function};
 use super::{Binder, attach_location};
@@ -143,7 +141,10 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
                     &Vec::from_iter([&**expr].into_iter().chain(characters)),
                 )
             }
-            Expr::Collate { expr, collation } => self.bind_collate(expr, &read_object_name(collation, location)?),
+            Expr::Collate { expr, collation } => {
+                let name = self.binder.resolve_collation_name(&read_name_parts(collation, location)?)?;
+                self.bind_collate(expr, &name)
+            }
             Expr::Subquery(query) => self.bind_scalar_subquery(query),
             Expr::Exists { subquery, negated: false } => self.bind_exists(subquery),
             _ => self.bind_operator(expression),

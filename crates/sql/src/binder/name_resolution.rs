@@ -1,4 +1,4 @@
-//! Resolves the names of relations, functions and types as PostgreSQL does for the current role and search path.
+//! Resolves the names of relations, functions, types and collations as PostgreSQL does for the current role and search path.
 //!
 //! With a catalog, each step needs an answer in [`NameLookups`], and is recorded as a [`Dependency`] that the source watches.
 //! Without one, the schema lists every object, and every schema is usable.
@@ -15,7 +15,7 @@ use super::scope::NamedColumn;
 use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::names::parse_search_path;
-use crate::tokens::{Cursor, is_parsed_body, tokenize_without_whitespace};
+use crate::tokens::{Cursor, is_parsed_body, join_name, tokenize_without_whitespace};
 use crate::type_name::{UserTypes, parse_type_name};
 
 /// The first words of the type names that PostgreSQL's grammar resolves without a lookup.
@@ -86,6 +86,20 @@ impl<'a> Binder<'a> {
             self.used_lookups.borrow_mut().string_bodies.insert((index, schema_names));
         }
         Ok(context)
+    }
+
+    /// Fails unless the current role may call each built-in function `name`. The types of a call select no overload here.
+    pub(super) fn check_builtin_privilege(&self, name: &str) -> Result<()> {
+        let objects = self.get_lookups().and_then(|lookups| lookups.get_objects(name).ok());
+        let Some((objects, role)) = objects.zip(self.inlining.context.current_role) else { return Ok(()) };
+        self.record_role(role)?;
+        if objects.builtin_denied_roles.iter().any(|it| it == role) {
+            bail!(
+                self.location,
+                "permission denied: role \"{role}\" may not execute function {BUILTIN_SCHEMA_NAME}.{name}"
+            );
+        }
+        Ok(())
     }
 
     /// Records that the result depends on the privileges of `role`.
@@ -165,6 +179,7 @@ impl<'a> Binder<'a> {
             ObjectKind::Function => Vec::from_iter(definitions.functions.iter().map(|function| &function.name)),
             ObjectKind::Type if self.has_legacy_resolution() => return None,
             ObjectKind::Type => Vec::from_iter(names.flat_map(|it| &it.types)),
+            ObjectKind::Collation => return None,
         };
         let user_name = context.current_role.filter(|_| !self.has_legacy_resolution()).unwrap_or("$user");
         let schema_names = parse_search_path(search_path).into_iter();
@@ -207,6 +222,31 @@ impl<'a> Binder<'a> {
                 columns.push(NamedColumn { name: name.clone(), variable });
             }
         }
+    }
+
+    /// Returns the key in [`livejoin_data::Collations`] of the collation that `parts` refers to in the current context.
+    pub(super) fn resolve_collation_name(&self, parts: &[String]) -> Result<String> {
+        let (Some(lookups), Some(name)) = (self.get_lookups(), parts.last()) else { return Ok(join_name(parts)) };
+        let context = &self.inlining.context;
+        let objects = lookups.get_objects(name).map_err(attach_location(self.location))?;
+        // No other schema can hide it, so the query does not depend on the search path.
+        let is_builtin = parts.len() == 1
+            && expand_search_path(context.search_path.unwrap_or(&lookups.search_path), "")[0] == BUILTIN_SCHEMA_NAME
+            && objects.count_objects(ObjectKind::Collation, BUILTIN_SCHEMA_NAME) > 0;
+        let schema_name = match is_builtin {
+            true => Some(BUILTIN_SCHEMA_NAME.to_owned()),
+            false => self.look_up_name(context, ObjectKind::Collation, parts)?.into_iter().flatten().next(),
+        };
+        let Some(schema_name) = schema_name else {
+            bail!(self.location, "collation \"{}\" does not exist", parts.join("."));
+        };
+        // An unqualified key is that of the source's search path, which the collations of columns have too.
+        let (qualified_name, collations) = (format!("{schema_name}.{name}"), &self.schema.collations);
+        let is_visible = match collations.find_definition(&qualified_name) {
+            Some(definition) => collations.find_definition(name) == Some(definition),
+            None => schema_name == BUILTIN_SCHEMA_NAME,
+        };
+        Ok(if is_visible { name.clone() } else { qualified_name })
     }
 
     /// `text` may have modifiers and array bounds.

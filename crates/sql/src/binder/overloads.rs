@@ -1,6 +1,6 @@
 //! Finds the user-defined function that a call names, and the types of its signature.
 
-use livejoin_data::{DataType, FunctionDefinition, ObjectKind, is_builtin_function};
+use livejoin_data::{BUILTIN_SCHEMA_NAME, DataType, FunctionDefinition, ObjectKind, is_builtin_function};
 use sqlparser::ast;
 use sqlparser::tokenizer::Location;
 
@@ -21,6 +21,9 @@ impl<'a> Binder<'a> {
         let is_builtin = parts.len() == 1
             && (is_builtin_function(name)
                 || get_objects(name).is_ok_and(|it| it.is_some_and(|it| it.has_builtin_function)));
+        if is_builtin || parts.len() > 1 && parts[parts.len() - 2] == BUILTIN_SCHEMA_NAME {
+            self.check_builtin_privilege(name)?;
+        }
         // A source asks PostgreSQL whether a query or a function's body uses an overload of a built-in function.
         if is_builtin && (self.get_lookups().is_some() || context.arguments.is_none()) {
             return Ok(Vec::new());

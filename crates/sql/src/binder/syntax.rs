@@ -10,15 +10,10 @@ use sqlparser::tokenizer::Location;
 
 use super::scope::get_name;
 use crate::error::{Result, bail};
-use crate::tokens::join_name;
 use crate::type_name::{UserTypes, parse_type_name};
 
 pub(super) fn list_name_parts(name: &ObjectName) -> impl Iterator<Item = &Ident> {
     name.0.iter().filter_map(|part| part.as_ident())
-}
-
-pub(super) fn read_object_name(name: &ObjectName, location: Location) -> Result<String> {
-    Ok(join_name(&read_name_parts(name, location)?))
 }
 
 pub(super) fn read_name_parts(name: &ObjectName, location: Location) -> Result<Vec<String>> {

@@ -88,6 +88,10 @@ impl<'a> Dependencies<'a> {
         sources
     }
 
+    pub fn is_stored(&self, column: Variable) -> bool {
+        matches!(self.items.get(&column), Some(Item::Table(_)))
+    }
+
     /// Returns whether a client can give `column` a value that no row has, as with a count of rows that it selects.
     pub fn is_chosen_total(&self, column: Variable) -> bool {
         use AggregateFunction::{ArrayAgg, Max, Min};

@@ -3,8 +3,9 @@
 //! Those values are *joined*. A condition that reads a joined value joins one other relation, unless a client can change its
 //! outcome with an untested parameter. The analysis repeats that to a fixed point.
 
-use livejoin_data::Function;
+use livejoin_data::{Comparison, Function};
 
+use super::PROOF_VERSION;
 use super::definitions::{list_nested_items, split_quantified_subquery};
 use super::dependencies::Dependencies;
 use super::normal_form::{Condition, Normalizer};
@@ -37,6 +38,7 @@ fn analyze_statement(statement: &BoundStatement, tested: VariableSet, accepts_ga
         tested: &tested,
         gates: &gates,
         accepts_gates,
+        refuses_exclusions: statement.cluster_version >= PROOF_VERSION,
         follows_subqueries: true,
         joined: tested.clone(),
     };
@@ -104,6 +106,8 @@ struct JoinAnalysis<'a> {
     gates: &'a [Gate<'a>],
     /// Whether a *gate*, which is a condition on claims that reads no row of its block, acts as the guard of that block.
     accepts_gates: bool,
+    /// Whether a condition such as `<>` joins no table.
+    refuses_exclusions: bool,
     /// False within a subquery below `OR`, or within one alternative of a gate, which bounds the time of the analysis.
     follows_subqueries: bool,
     joined: VariableSet,
@@ -125,7 +129,9 @@ impl JoinAnalysis<'_> {
         excluded.extend(list_nested_items(block).into_iter().flat_map(list_unpartitioned_columns));
         let gated_parameters = if self.accepts_gates { self.apply_gates(block, &excluded) } else { VariableSet::new() };
         for predicate in &block.predicates {
-            self.join_columns(&self.list_joined_operands(predicate, block), &excluded);
+            if !(self.refuses_exclusions && self.is_exclusion(predicate)) {
+                self.join_columns(&self.list_joined_operands(predicate, block), &excluded);
+            }
             self.join_columns(&self.list_compared_subqueries(predicate, block), &excluded);
         }
         let mut conditions = Vec::from_iter(&block.predicates);
@@ -229,6 +235,23 @@ impl JoinAnalysis<'_> {
         } else {
             VariableSet::new()
         }
+    }
+
+    /// Returns whether `predicate` only excludes some values of a table's column, as `<>` does, and so keeps all other rows.
+    fn is_exclusion(&self, predicate: &Scalar) -> bool {
+        let is_comparison = |function: &Function, comparison| *function == Function::Compare(comparison);
+        let operands = match strip_is_true(predicate).as_call() {
+            Some((Function::Compare(Comparison::NotEqual) | Function::IsDistinctFrom, operands)) => operands,
+            Some((Function::All(function), operands)) if is_comparison(function, Comparison::NotEqual) => operands,
+            Some((Function::Not, [negated])) => match negated.as_call() {
+                Some((Function::Compare(Comparison::Equal), operands)) => operands,
+                Some((Function::Any(function), operands)) if is_comparison(function, Comparison::Equal) => operands,
+                _ => return false,
+            },
+            _ => return false,
+        };
+        let sources = operands.iter().flat_map(|operand| self.list_sources(&operand.list_variables()));
+        sources.into_iter().any(|source| self.dependencies.is_stored(source))
     }
 
     /// Returns the scalar subqueries that `predicate` only compares with joined values, as the cursor of a page. Such a

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
-    ColumnAddition, Definitions, FunctionDefinition, ObjectName, Policy, RelationProblem, Restriction, Subscriber,
-    ViewDefinition, truncate_name,
+    BUILTIN_SCHEMA_NAME, ColumnAddition, Definitions, FunctionDefinition, ObjectName, Policy, RelationProblem,
+    Restriction, Subscriber, ViewDefinition, is_builtin_function, truncate_name,
 };
 use sqlparser::tokenizer::{Location, Token};
 
@@ -21,7 +21,9 @@ use crate::tokens::{Cursor, format_tokens, is_parsed_body, tokenize_without_whit
 /// Supabase creates these with default privileges, so a file that mentions no privilege relies on those.
 const SUPABASE_ROLES: &[&str] = &["anon", "authenticated", "service_role"];
 /// The schemas whose relations those default privileges cover.
-const SUPABASE_SCHEMAS: &[&str] = &["public", "storage"];
+const SUPABASE_RELATION_SCHEMAS: &[&str] = &["public", "storage"];
+/// The schemas on which Supabase grants `USAGE` to those roles.
+const SUPABASE_USABLE_SCHEMAS: &[&str] = &["public", "storage", "auth", "extensions"];
 
 struct Declared<T> {
     definition: T,
@@ -131,8 +133,19 @@ impl DeclaredDefinitions {
     fn apply_access_statement(&mut self, mut cursor: Cursor<'_>, scope: NameScope<'_>) -> Result<bool> {
         let location = cursor.get_location();
         if cursor.starts_with_any(&["grant", "revoke"]) {
+            let is_revocation = cursor.starts_with_any(&["revoke"]);
             let find_object = |privileges: &Privileges, kind, cursor: &mut Cursor<'_>| {
-                scope.read_object(privileges.list_objects(), kind, cursor)
+                let parts = { *cursor }.read_name_parts().unwrap_or_default();
+                let object = scope.read_object(privileges.list_objects(), kind, cursor)?;
+                let is_builtin = match &parts[..] {
+                    [name] => is_builtin_function(name),
+                    [.., schema_name, name] => schema_name == BUILTIN_SCHEMA_NAME && is_builtin_function(name),
+                    [] => false,
+                };
+                if is_revocation && kind == ObjectKind::Function && object.is_none() && is_builtin {
+                    bail!(location, "REVOKE on the built-in function {} is not supported", parts.join("."));
+                }
+                Ok(object)
             };
             self.privileges.apply_grant(cursor, &mut self.roles, find_object)?;
         } else if cursor.consume_keywords("alter default privileges") {
@@ -532,11 +545,23 @@ impl DeclaredDefinitions {
         !(self.views.is_empty() && self.functions.is_empty() && self.policies.is_empty())
     }
 
+    /// Returns whether a file that relies on Supabase's default privileges may use `object`. A table needs row level security,
+    /// so that its policies state which rows a role reads.
+    fn has_assumed_privilege(&self, object: &ObjectId) -> bool {
+        match object.kind {
+            ObjectKind::Schema => SUPABASE_USABLE_SCHEMAS.contains(&&*object.name),
+            ObjectKind::Function => true,
+            ObjectKind::Relation => {
+                SUPABASE_RELATION_SCHEMAS.contains(&&*object.schema_name)
+                    && (self.secured_tables.contains(object) || self.views.contains_key(object))
+            }
+        }
+    }
+
     fn add_restrictions(&self, definitions: &mut Definitions, role: &str, has_privileges: bool, scope: NameScope<'_>) {
         let (groups, attributes) = (self.roles.list_groups(role), self.roles.get_attributes(truncate_name(role)));
         let is_limited = |object: &ObjectId| {
-            let is_granted = !has_privileges
-                && (object.kind != ObjectKind::Relation || SUPABASE_SCHEMAS.contains(&&*object.schema_name));
+            let is_granted = !has_privileges && self.has_assumed_privilege(object);
             !is_granted && role != OWNER_ROLE && !attributes.is_superuser
         };
         let find_columns =

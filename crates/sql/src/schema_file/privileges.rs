@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{DEFAULT_SCHEMA_NAME, truncate_name};
+use livejoin_data::{BUILTIN_SCHEMA_NAME, DEFAULT_SCHEMA_NAME, truncate_name};
 use sqlparser::tokenizer::Token;
 
 use super::objects::{ObjectId, ObjectKind};
@@ -201,6 +201,9 @@ impl Privileges {
         let mut objects = Vec::new();
         if list.consume_any(&["all tables in schema", "all functions in schema", "all routines in schema"]) {
             let names = list.read_names()?;
+            if !is_grant && kind == ObjectKind::Function && names.iter().any(|name| name == BUILTIN_SCHEMA_NAME) {
+                bail!(location, "REVOKE on the built-in functions of {BUILTIN_SCHEMA_NAME} is not supported");
+            }
             objects
                 .extend(self.list_objects().filter(|it| it.kind == kind && names.contains(&it.schema_name)).cloned());
         } else {
