@@ -8,6 +8,9 @@ use crate::operator::BYTES_PER_ROW;
 /// The reason why a view has no result at some version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum ViewError {
+    /// A view reports its lowest error, so this one hides those that the query raises on rows with a failed policy.
+    #[error(transparent)]
+    Policy(EvaluationError),
     #[error(transparent)]
     Evaluation(#[from] EvaluationError),
     #[error(
@@ -31,14 +34,17 @@ pub enum ViewError {
 impl ViewError {
     /// Returns the message for clients, which has no value of any row. `Display` is for the operator's log.
     pub fn get_client_message(&self) -> String {
-        let redacted_message = if let Self::Evaluation(error) = self { error.find_redacted_message() } else { None };
+        let redacted_message = match self {
+            Self::Policy(error) | Self::Evaluation(error) => error.find_redacted_message(),
+            _ => None,
+        };
         redacted_message.map_or_else(|| self.to_string(), |it| format!("{it} (the engine's log has the values)"))
     }
 
     /// Returns the error code of the client protocol.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::Evaluation(_) | Self::RecursionTooDeep { .. } => "query_failed",
+            Self::Policy(_) | Self::Evaluation(_) | Self::RecursionTooDeep { .. } => "query_failed",
             Self::UnsupportedShape { .. } => "invalid_params",
             Self::TooManyResultRows { .. } | Self::ResultTooLarge { .. } | Self::TooManyIntermediateRows { .. } => {
                 "result_too_large"

@@ -47,7 +47,7 @@ impl Query {
     pub fn list_unindexed_orders(&self, schema: &Schema) -> Vec<String> {
         let explainer = Explainer::new(self, schema);
         let mut lines = Vec::new();
-        let mut stack = vec![&self.plan.root];
+        let mut stack = Vec::from_iter(self.plan.iter_roots());
         while let Some(node) = stack.pop() {
             lines.extend(explainer.format_unindexed_order(node));
             stack.extend(node.list_inputs());
@@ -69,7 +69,7 @@ impl<'a> Explainer<'a> {
         let mut variables: BTreeSet<Variable> = query.plan.parameters.iter().copied().collect();
         variables.extend(query.plan.list_time_bounds().iter().flat_map(|bound| [bound.now, bound.low, bound.high]));
         let mut paged_scans = Vec::new();
-        let mut stack = vec![&query.plan.root];
+        let mut stack = Vec::from_iter(query.plan.iter_roots());
         while let Some(node) = stack.pop() {
             variables.extend(&node.columns);
             paged_scans.extend(node.list_paged_scans(&query.plan));
@@ -131,8 +131,13 @@ impl<'a> Explainer<'a> {
     fn format_plan(&self) -> Vec<String> {
         let plan = &self.query.plan;
         let order = format_clause("order by", plan.order.as_ref().map(|order| self.format_order(order)));
-        let mut lines = vec![format!("Output {}{order}", self.format_variables(&plan.output))];
-        let mut stack = vec![(&plan.root, 1)];
+        let mut lines = self.format_tree(format!("Output {}{order}", self.format_variables(&plan.output)), &plan.root);
+        lines.extend(plan.policy_check.iter().flat_map(|root| self.format_tree("PolicyCheck".to_owned(), root)));
+        lines
+    }
+
+    fn format_tree(&self, title: String, root: &Node) -> Vec<String> {
+        let (mut lines, mut stack) = (vec![title], vec![(root, 1)]);
         while let Some((node, depth)) = stack.pop() {
             lines.push(format!("{}{}", "  ".repeat(depth), self.format_operator(node)));
             stack.extend(node.list_inputs().into_iter().rev().map(|input| (input, depth + 1)));

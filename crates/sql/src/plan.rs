@@ -41,6 +41,8 @@ pub struct VariableInfo {
 pub struct Plan {
     /// Its `bindings` are a subset of `parameters`.
     pub root: Node,
+    /// Has no decided row. An undecided one means that a policy fails for the view's claims, and fails the view.
+    pub policy_check: Option<Node>,
     /// Indexed by [`Variable::get_index`].
     pub variables: Vec<VariableInfo>,
     /// One per value of the encoded parameter row, in order.
@@ -262,7 +264,16 @@ impl Plan {
 
     /// Returns all scans, left to right.
     pub fn list_scans(&self) -> Vec<&Scan> {
-        self.root.list_scans()
+        self.iter_roots().flat_map(Node::list_scans).collect()
+    }
+
+    /// Returns `root`, and then `policy_check`.
+    pub fn iter_roots(&self) -> impl Iterator<Item = &Node> {
+        [&self.root].into_iter().chain(&self.policy_check)
+    }
+
+    pub(crate) fn iter_roots_mut(&mut self) -> impl Iterator<Item = &mut Node> {
+        [&mut self.root].into_iter().chain(&mut self.policy_check)
     }
 }
 

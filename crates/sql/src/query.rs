@@ -340,14 +340,12 @@ impl Query {
 /// Returns the plan of `statement`, and its [`Query::partition_value`].
 pub(crate) fn plan_statement(
     schema: &Schema,
-    statement: BoundStatement,
+    mut statement: BoundStatement,
     choice: PartitionChoice<'_>,
 ) -> Result<(Plan, Option<Scalar>)> {
-    let BoundStatement { variables, block, columns, order, clock, .. } = statement;
-    let output = columns.into_iter().map(|(_, variable)| variable).collect();
-    let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock, choice);
-    clock.check_plan(&plan)?;
-    assign_routings(&mut plan.root, schema);
+    let (mut plan, partition_value) = build_plan(schema, &mut statement, choice);
+    statement.clock.check_plan(&plan)?;
+    plan.iter_roots_mut().for_each(|root| assign_routings(root, schema));
     Ok((plan, partition_value))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A failed expression yields an *error value*, which stands for any value of its type. A row whose condition fails is
 //! *undecided*: it may or may not exist, and one of its [`RowErrors`] holds the error. Both flow on like other values and
-//! rows, so a later condition can drop them, and only [`RaiseErrors`] fails a view.
+//! rows, so a later condition can drop them, and only [`RaiseErrors`] and [`RaisePolicyError`] fail a view.
 //!
 //! Invariant: whatever values the errors stand for, every row that an operator would then add, remove or change agrees
 //! with one of its undecided rows in all columns that are not errors. A condition that rejects that row rejects those too.
@@ -16,6 +16,7 @@ use bumpalo::Bump;
 use livejoin_data::{DataType, Datum, EncodedValue, EvaluationError, append_datum};
 
 use super::{Context, INSERT, Operator, RETRACT};
+use crate::ViewError;
 use crate::collections::Slot;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Location, RowChange, Scalar, Source, Tuple, copy_tuple};
@@ -158,5 +159,17 @@ impl RowMapper for RaiseErrors {
             Ok(())
         })?;
         Some(tuple)
+    }
+}
+
+/// Ends a policy check. Drops each row, and counts the error of an undecided one for its view.
+#[derive(Clone)]
+pub(crate) struct RaisePolicyError(pub RowErrors);
+
+impl RowMapper for RaisePolicyError {
+    fn map_row(&self, binding: Slot, tuple: Tuple, weight: i64, context: &mut Context<'_>) -> Option<Tuple> {
+        let error = self.0.find_error(&tuple)?;
+        context.bindings.add_error(context.scope, binding, ViewError::Policy(error), weight);
+        None
     }
 }

@@ -16,7 +16,7 @@ use crate::arrangement::Layout;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::hash::KeyedHasher;
 use crate::operator::Operator;
-use crate::operator::errors::RowErrors;
+use crate::operator::errors::{RaisePolicyError, RowErrors};
 use crate::operator::filter::Filter;
 use crate::operator::join::{Join, Shape};
 use crate::operator::join_keys::JoinKeys;
@@ -181,6 +181,11 @@ impl<'a> Compiler<'a> {
         }
         let root = self.compile_node(&plan.root, scope);
         let mut root = self.raise_errors(root);
+        if let Some(node) = &plan.policy_check {
+            let check = self.compile_node(node, scope);
+            let operator = RaisePolicyError(check.row_errors.clone());
+            root.producers.extend(self.add_operator(check, operator).producers);
+        }
         for bounds in std::mem::take(&mut self.view_bounds) {
             let check = self.add_operator(self.create_relation(scope), Values::CheckBounds(Rc::new(bounds)));
             root.producers.extend(check.producers);

@@ -26,7 +26,7 @@ impl SharedOrders {
     pub fn from_plans<'a>(plans: impl Iterator<Item = &'a plan::Plan>) -> Self {
         let mut orders = Vec::new();
         for plan in plans {
-            let mut stack: Vec<&Node> = vec![&plan.root];
+            let mut stack: Vec<&Node> = plan.iter_roots().collect();
             while let Some(node) = stack.pop() {
                 let pages = node.list_paged_scans(plan).into_iter();
                 orders.extend(pages.filter_map(|page| find_shared_order(&page)));

@@ -4,6 +4,7 @@
 mod cases;
 mod client;
 mod database;
+mod failed_policies;
 mod fairness;
 mod first_results;
 mod fixture;

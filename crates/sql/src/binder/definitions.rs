@@ -1,7 +1,7 @@
 //! Inlines views and policies, and tracks the role as which a definition reads.
 //!
-//! A policy becomes a condition of the table's own block. An error is raised only for a row that passes every condition, so
-//! no expression of the query can report a value of a hidden row.
+//! A policy becomes a condition of the table's own block. An error is raised only for a row that no condition rejects, so no
+//! expression of the query fails on a row that a policy rejects. `optimizer/policy_check.rs` handles a policy that fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,12 +22,16 @@ use crate::error::{Result, SqlError, bail};
 use crate::limits::INLINED_DEFINITION_COUNT_MAX;
 use crate::parser::{parse_tokens, run_with_syntax_stack};
 use crate::plan::{Scalar, Variable};
+use crate::relation::Block;
 use crate::tokens::tokenize_without_whitespace;
 
 /// The tokens of a definition have lines from here on, so that no map by location confuses them with those of the query.
 pub(crate) const DEFINITION_LINE_MIN: u64 = 1 << 32;
 /// The low bits of such a line count the lines of the definition.
 pub(super) const DEFINITION_LINE_BIT_COUNT: u32 = 20;
+
+/// The first cluster version whose plans have a policy check.
+const POLICY_CHECK_VERSION: u8 = 13;
 
 /// What the text that is being bound may read, and how its names resolve.
 #[derive(Clone, Default)]
@@ -53,6 +57,8 @@ pub(super) struct Inlining<'a> {
     open_definitions: Vec<(String, Option<&'a str>)>,
     pub definition_count: usize,
     pub later_columns: LaterColumns,
+    /// See `BoundStatement::policy_blocks`.
+    pub policy_blocks: Vec<Block>,
     /// The columns that the reading role lacks the privilege for, each with its error.
     pub denied_columns: Vec<(Variable, String)>,
     /// See [`Binder::add_undeclared_columns`]. Each has its error, and `*` skips it.
@@ -182,7 +188,11 @@ impl<'a> Binder<'a> {
             let context = self.create_parsed_context(self.inlining.context.view_owner);
             let description = format!("the policies of table \"{}\"", relation.key);
             let first_index = self.variables.infos.len() as u32;
+            let block_count = self.inlining.policy_blocks.len();
             self.inline_definition(description, context, |binder| binder.bind_policies(policies, relation, from))?;
+            if self.schema.cluster_version >= POLICY_CHECK_VERSION {
+                self.inlining.policy_blocks.splice(block_count.., [from.block.clone()]);
+            }
             self.variables.policy_variables.extend((first_index..self.variables.infos.len() as u32).map(Variable));
         }
         let is_denied = |name: &String| readable_columns.as_ref().is_some_and(|names| !names.contains(name));

@@ -76,6 +76,8 @@ pub(crate) struct BoundStatement {
     pub cluster_version: u8,
     pub variables: Variables,
     pub block: Block,
+    /// A copy of each table of `block` with the conditions of its policies, except for the tables that a policy reads.
+    pub policy_blocks: Vec<Block>,
     pub columns: Vec<(String, Variable)>,
     pub order: Option<Vec<SortKey>>,
     /// A hash of the time zone rules that the statement reads, if any.
@@ -205,8 +207,11 @@ fn bind_syntax_tree(
     binder.whole_rows.query_locations = query_locations;
     binder.set_column_names = set_column_names;
     let mut query = binder.bind_query(statement, Scope::ROOT)?;
-    remove_markers(&mut query.block);
-    bind_block_settings(&mut query.block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
+    let mut policy_blocks = std::mem::take(&mut binder.inlining.policy_blocks);
+    for block in [&mut query.block].into_iter().chain(&mut policy_blocks) {
+        remove_markers(block);
+        bind_block_settings(block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
+    }
     binder.clock.extract_block_bounds(&mut query.block, &mut binder.variables);
     for parameter in &binder.variables.infos[..binder.variables.parameter_count] {
         binder.settings.bind_parameter(&parameter.data_type);
@@ -225,6 +230,7 @@ fn bind_syntax_tree(
         used_lookups: binder.used_lookups.into_inner(),
         variables: binder.variables,
         block: query.block,
+        policy_blocks,
         columns,
         order: query.order,
         settings_checksum,

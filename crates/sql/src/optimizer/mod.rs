@@ -8,6 +8,8 @@
 //! 6. [`partition`]: the proof that a scan needs only the view's partition, of its table or of a routing.
 //! 7. [`time_windows`]: the operators that follow `now()`.
 //!
+//! The condition of [`policy_check`] takes the passes 1 to 6 separately.
+//!
 //! No pass uses statistics, so every node derives the same plan from the same schema and query text.
 //!
 //! An error is a value (see [`crate::plan`]), so a pass may move an expression that can fail like any other.
@@ -22,6 +24,7 @@ mod order_choices;
 mod partial_aggregates;
 mod partition;
 mod pipeline;
+mod policy_check;
 mod prune;
 mod recursions;
 mod rewrite;
@@ -34,33 +37,46 @@ mod windows;
 use livejoin_data::Schema;
 
 pub(crate) use self::partition::PartitionChoice;
-use crate::binder::ClockUses;
-use crate::plan::{Plan, Scalar, SortKey, Variable};
-use crate::relation::{Block, Variables};
+use crate::binder::BoundStatement;
+use crate::plan::{Node, Plan, Scalar};
+use crate::relation::{Block, VariableSet, Variables};
 
 /// Returns the plan, and the expression over parameters whose partition the confined scans read.
 pub(crate) fn build_plan(
     schema: &Schema,
-    mut variables: Variables,
-    mut block: Block,
-    output: Vec<Variable>,
-    order: Option<Vec<SortKey>>,
-    clock: &ClockUses,
+    statement: &mut BoundStatement,
     partition_choice: PartitionChoice<'_>,
 ) -> (Plan, Option<Scalar>) {
-    let mut rewriter = rewrite::Rewriter { schema, variables: &mut variables };
+    let (mut variables, order) = (std::mem::take(&mut statement.variables), statement.order.take());
+    let output = Vec::from_iter(statement.columns.iter().map(|(_, variable)| *variable));
+    let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
+    let mut root = build_node(schema, &mut variables, std::mem::take(&mut statement.block), &required);
+    let partition_value = partition::confine_scans(&mut root, schema, &variables, partition_choice);
+    let root = time_windows::add_time_operators(root, &statement.clock, &required, &mut variables);
+    let policy_check = policy_check::build_policy_check(schema, &variables, &statement.policy_blocks).map(|block| {
+        let mut node = build_node(schema, &mut variables, block, &VariableSet::new());
+        partition::confine_scans(&mut node, schema, &variables, PartitionChoice::Fixed(partition_value.as_ref()));
+        node
+    });
+    let plan = Plan {
+        root,
+        policy_check,
+        parameters: Vec::from_iter(variables.list_parameters()),
+        variables: variables.infos,
+        output,
+        order,
+        is_order_indexed: true,
+        are_implied_orders_indexed: true,
+    };
+    (plan, partition_value)
+}
+
+/// Runs the passes 1 to 5. The result has the `required` columns.
+fn build_node(schema: &Schema, variables: &mut Variables, mut block: Block, required: &VariableSet) -> Node {
+    let mut rewriter = rewrite::Rewriter { schema, variables };
     rewriter.rewrite_windows(&mut block, None);
     let block = rewriter.rewrite_block(block);
-    let mut lowering = lower::Lowering::new(schema, &mut variables);
-    let root = lowering.lower_block(block);
-    let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
-    let mut root = prune::prune_node(root, &required);
-    limits::LimitPushdown { schema, variables: &mut variables }.rewrite_node(&mut root);
-    let partition_value = partition::confine_scans(&mut root, schema, &variables, partition_choice);
-    let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
-    let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
-    let variables = variables.infos;
-    let plan =
-        Plan { root, variables, parameters, output, order, is_order_indexed: true, are_implied_orders_indexed: true };
-    (plan, partition_value)
+    let mut node = prune::prune_node(lower::Lowering::new(schema, variables).lower_block(block), required);
+    limits::LimitPushdown { schema, variables }.rewrite_node(&mut node);
+    node
 }

@@ -1,0 +1,136 @@
+//! The status of a view whose policy fails does not depend on which hidden rows match its parameters.
+
+use std::sync::Arc;
+
+use livejoin_sql::{Application, ApplicationSource};
+
+use super::fixture::{Fixture, Residence, SCHEMA};
+use crate::Limits;
+
+const QUERIES: &[&str] = &[
+    "SELECT id FROM issues WHERE team_id = :team AND title ILIKE :value",
+    "SELECT id FROM issues WHERE team_id = :team AND title >= :value ORDER BY title, id LIMIT 2",
+    "SELECT count(*) FROM issues WHERE team_id = :team AND title = :value",
+    "SELECT c.id FROM comments c WHERE team_id = :team
+     AND NOT EXISTS (SELECT FROM issues WHERE id = issue_id AND team_id = :team AND title LIKE :value)",
+    "SELECT id FROM issues WHERE team_id = :team AND CASE WHEN title LIKE :value THEN 1 / (id - id) = 1 END",
+];
+
+/// The last one matches nothing.
+const PROBES: [&str; 3] = ["secret", "s%", "z%"];
+
+/// `$user` stands for the claim, as text. The user `1` has the name `single` and the manager `2`, and the users `2` and `3`
+/// have the name `double`.
+fn create_fixture(policy: &str, query: &str) -> Fixture {
+    let policy = policy.replace("$user", "current_setting('app.user')");
+    let source = ApplicationSource {
+        schema_sql: format!(
+            "{SCHEMA} GRANT SELECT ON users, issues, comments TO member; ALTER TABLE issues ENABLE ROW LEVEL SECURITY;
+            CREATE FUNCTION is_member(team bigint) RETURNS boolean LANGUAGE sql STABLE
+                AS $$SELECT count(*) > 0 FROM users WHERE team_id = team AND id = current_setting('app.user')::bigint$$;
+            CREATE POLICY visible ON issues USING ({policy})"
+        ),
+        queries_sql: format!("-- name: main\n{query}"),
+        config_toml: Some(
+            "[partitioning]\ncolumn = 'team_id'\ncount = 2
+            [row_level_security]\nrole = 'member'\nsettings = { 'app.user' = 'sub' }"
+                .to_owned(),
+        ),
+    };
+    let application = Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}"));
+    let mut fixture = Fixture::new(Arc::new(application), Limits::default());
+    fixture.commit(
+        "put users 1 1 single 2; put users 2 1 double; put users 3 3 double;
+        put issues 1 2 1 9 open 1 secret; put comments 1 2 1 9 text",
+    );
+    fixture
+}
+
+/// Opens a view of team 2, and returns its error.
+fn find_error(fixture: &mut Fixture, user: &str, probe: &str) -> Option<String> {
+    fixture.create_view("main", |name| match name {
+        "team" => "2".to_owned(),
+        "value" => probe.to_owned(),
+        _ => format!(r#"{{"sub": "{user}"}}"#),
+    });
+    fixture.run_until_idle();
+    fixture.failures.pop().map(|(_, _, error)| error.get_client_message())
+}
+
+/// Returns the error that all probes share, or the errors of each if they differ.
+fn find_common_error(policy: &str, query: &str, user: &str) -> Result<Option<String>, [Option<String>; 3]> {
+    let mut fixture = create_fixture(policy, query);
+    let errors = PROBES.map(|probe| find_error(&mut fixture, user, probe));
+    if errors.iter().all(|error| *error == errors[0]) { Ok(errors[0].clone()) } else { Err(errors) }
+}
+
+#[test]
+fn fail_for_all_parameters_if_a_policy_fails_for_the_subscriber() {
+    for (policy, failing_user, valid_user) in [
+        ("team_id = (SELECT team_id FROM users WHERE name = $user)", "double", "single"),
+        ("priority = 0 OR team_id = (SELECT team_id FROM users WHERE name = $user)", "double", "single"),
+        (
+            "EXISTS (SELECT FROM comments WHERE issue_id = issues.id AND author_id = (SELECT id FROM users WHERE name = $user))",
+            "double",
+            "single",
+        ),
+        ("team_id = (SELECT name::bigint FROM users WHERE id = $user::bigint)", "1", "7"),
+        ("team_id = (SELECT name FROM users WHERE id = $user::bigint)::bigint", "1", "7"),
+        ("team_id IN (SELECT team_id FROM users WHERE id = $user::bigint)", "text", "1"),
+        ("team_id = ANY (ARRAY(SELECT team_id FROM users WHERE id = $user::bigint))", "text", "1"),
+        ("priority < 0 OR assignee_id = $user::bigint", "text", "1"),
+        ("CASE WHEN priority > 0 THEN assignee_id = coalesce(NULL, $user::bigint) END", "text", "1"),
+        ("$user <> 'guest' AND (priority < 0 OR assignee_id = $user::bigint)", "text", "guest"),
+        ("is_member(team_id)", "text", "1"),
+    ] {
+        for query in QUERIES {
+            let error = find_common_error(policy, query, failing_user);
+            assert!(matches!(error, Ok(Some(_))), "{policy}\n{query}\n{error:?}");
+            assert_eq!(find_common_error(policy, query, valid_user), Ok(None), "{policy}\n{query}");
+        }
+    }
+}
+
+#[test]
+fn skip_a_failure_that_the_claims_make_irrelevant() {
+    for (policy, user) in [
+        ("$user = 'guest' AND priority < 0 OR $user <> 'guest' AND assignee_id = $user::bigint", "guest"),
+        ("$user = 'admin' OR is_member(team_id)", "admin"),
+        ("assignee_id = CASE WHEN $user <> 'guest' THEN $user::bigint END", "guest"),
+        ("assignee_id = coalesce((SELECT id FROM users WHERE name = $user), $user::bigint)", "single"),
+        (
+            "EXISTS (SELECT FROM users WHERE name = $user AND id = 3) OR team_id = (SELECT team_id FROM users WHERE name = $user)",
+            "double",
+        ),
+    ] {
+        assert_eq!(find_common_error(policy, QUERIES[0], user), Ok(None), "{policy}");
+    }
+}
+
+#[test]
+fn fail_an_empty_view_at_the_commit_that_makes_its_policy_fail() {
+    for residence in [Residence::Memory, Residence::Stored] {
+        let mut fixture = create_fixture("team_id = (SELECT team_id FROM users WHERE name = $user)", QUERIES[0]);
+        fixture.residence = residence;
+        assert_eq!(find_error(&mut fixture, "single", "z%"), None);
+        fixture.commit("put users 4 2 single; delete users 1");
+        assert_eq!(fixture.failures, []);
+        fixture.commit("put users 5 1 single");
+        assert_eq!(fixture.failures.len(), 1);
+    }
+}
+
+#[test]
+fn read_no_further_table_for_a_policy_that_fails_only_on_a_claim() {
+    let fixture = create_fixture("team_id = (SELECT team_id FROM users WHERE id = $user::bigint)", QUERIES[0]);
+    let check = fixture.application.get_query("main").unwrap().plan.policy_check.as_ref().unwrap();
+    assert!(check.list_scans().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "T2701: ")]
+fn fail_for_all_parameters_if_a_policy_fails_on_a_row_of_a_correlated_subquery() {
+    let policy = "EXISTS (SELECT FROM users WHERE name = $user AND name::bigint = issues.project_id)";
+    let error = find_common_error(policy, QUERIES[0], "single");
+    assert!(error.is_ok(), "T2701: the status depends on a hidden row: {error:?}");
+}
