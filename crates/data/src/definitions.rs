@@ -121,6 +121,9 @@ pub struct Restriction {
     pub readable_columns: Option<Vec<String>>,
     /// The policies for `SELECT` that apply to the role. `None` if row level security does not.
     pub policies: Option<Vec<Policy>>,
+    /// Holds `policies` for a table of `replaced_by_queries`. They apply only where a policy reads that table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_policies: Option<Vec<Policy>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +158,8 @@ impl Definitions {
         // The signature of an overload that cannot be inlined still takes part in the choice.
         let signatures = self.functions.iter().filter(|it| it.problem.is_some()).flat_map(|it| &it.parameters);
         texts.extend(signatures.map(|parameter| parameter.type_name.as_str()));
-        let policies = self.restrictions.iter().flat_map(|restriction| restriction.policies.iter().flatten());
+        let policies =
+            self.restrictions.iter().flat_map(|it| it.policies.iter().chain(&it.replaced_policies).flatten());
         texts.extend(policies.map(|policy| policy.condition.as_str()));
         texts
     }

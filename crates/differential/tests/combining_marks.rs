@@ -18,3 +18,12 @@ fn compare_a_contraction_around_a_combining_mark_as_postgres_does() {
     let report = run_scenario(&TestPostgres::start(), &scenario);
     assert!(report.failures.is_empty(), "U10: a comparison follows ICU's sort keys: {:?}", report.failures);
 }
+
+/// No sort key and no index can reproduce this order.
+#[test]
+fn find_a_cycle_in_the_comparison_of_postgres() {
+    let sql = "SELECT a < b AND b < c AND c < a
+        FROM (VALUES ('и\u{c3c}\u{306}' COLLATE \"sv-x-icu\", 'и😀' COLLATE \"sv-x-icu\", 'й')) words (a, b, c)";
+    let server = TestPostgres::start();
+    assert!(server.connect().query_one(sql, &[]).unwrap().get::<_, bool>(0));
+}

@@ -75,13 +75,15 @@ fn list_replaced_tables(source: &ApplicationSource, schema: &Schema) -> Result<V
     Ok(source.list_row_security_replacements()?.iter().filter_map(find_key).collect())
 }
 
-/// Removes the policies of the tables of `replaced_by_queries` from `schema`.
+/// Exempts the queries of `schema` from the policies of the tables of `replaced_by_queries`.
 pub fn remove_replaced_policies(source: &ApplicationSource, schema: &mut Schema) -> Result<(), CompileError> {
     let table_keys = list_replaced_tables(source, schema)?;
     let tables = schema.names.iter().flat_map(|names| &names.tables).filter(|table| table_keys.contains(&table.key));
     for parts in tables.map(|table| [table.get_schema_name().to_owned(), table.name.clone()]) {
         let restrictions = &mut std::sync::Arc::make_mut(&mut schema.definitions).restrictions;
-        restrictions.iter_mut().filter(|it| it.relation.is_named(&parts)).for_each(|it| it.policies = None);
+        for restriction in restrictions.iter_mut().filter(|it| it.relation.is_named(&parts) && it.policies.is_some()) {
+            restriction.replaced_policies = restriction.policies.take();
+        }
     }
     Ok(())
 }

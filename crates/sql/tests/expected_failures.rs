@@ -28,6 +28,21 @@ fn refuse_a_guarded_query_that_joins_a_column_of_another_meaning() {
 }
 
 #[test]
+#[should_panic(expected = "E11: ")]
+fn refuse_to_finalize_with_a_stored_query_that_has_no_claim() {
+    let source = ApplicationSource {
+        schema_sql: format!("{SCHEMA} ALTER TABLE issues ENABLE ROW LEVEL SECURITY"),
+        queries_sql: String::new(),
+        config_toml: Some("[row_level_security]\nreplaced_by_queries = ['issues']".to_owned()),
+    };
+    let schema =
+        Schema { cluster_version: 12, ..Schema::clone(Application::compile(&source, None).unwrap().get_schema()) };
+    // `0a24ba4` deploys this query.
+    let stored = Application::compile_queries(schema, "-- name: result\nSELECT title FROM issues").unwrap();
+    assert!(stored.check_cluster_version(13).is_err(), "E11: the stored application lacks replaced_by_queries");
+}
+
+#[test]
 #[should_panic(expected = "U29: ")]
 fn refuse_a_view_without_a_grant_to_a_role_that_has_a_name_of_supabase() {
     let statements = "CREATE VIEW titles AS SELECT title FROM issues";

@@ -6,7 +6,7 @@ use livejoin_data::{Definitions, Schema};
 use livejoin_sql::{Application, ApplicationSource};
 use serde_json::json;
 
-use crate::cluster::{block_on, create_application};
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_application};
 use crate::database::{Database, try_connect};
 use crate::definitions::{
     SCHEMA_SQL, commit_mutation, create_directory, query_with_params, sort_rows, start_cluster_with, try_query_postgres,
@@ -133,6 +133,46 @@ fn resolve_a_collation_on_the_search_path_of_its_function_and_role() {
     for sql in ["SELECT in_private() FROM items", "SELECT name < 'a' COLLATE private.sorting FROM items"] {
         assert!(try_query_postgres(&mut client, sql, &claims).is_err(), "{sql}");
         check_query(&database.server.get_url(), sql, Some("may not use schema \"private\""));
+    }
+}
+
+#[test]
+fn apply_the_policies_of_a_replaced_table_where_another_policy_reads_it() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} ALTER TABLE items ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON items USING (id = 1);
+        CREATE TABLE notes (id integer PRIMARY KEY, team_id bigint); INSERT INTO notes VALUES (1, 1), (2, 1);
+        GRANT SELECT ON notes TO member; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY by_item ON notes USING (id IN (SELECT id FROM items))"
+    ));
+    let queries = [
+        "-- allow: query_1\nSELECT id FROM notes",
+        "SELECT 1 WHERE :jwt_sub = '1'",
+        "SELECT id FROM notes",
+        "-- allow: public\nSELECT id FROM items",
+    ];
+    let directory = create_directory(&queries);
+    let config_path = directory.path().join("livejoin.toml");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + "\nreplaced_by_queries = ['items']").unwrap();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
+    cluster.wait_for_manifest();
+    let (claims, version) = (json!({"sub": "1"}), commit_mutation(&database, &cluster, 0, "SELECT"));
+    let list_rows = |index| sort_rows(&query_with_params(&cluster, index, &json!({}), &claims, &version)["rows"]);
+    assert_eq!([0, 2, 3].map(list_rows), [&["[1]"][..], &["[1]"], &["[1]", "[2]"]]);
+}
+
+#[test]
+fn keep_the_policies_of_a_query_with_an_empty_filter() {
+    let database = Database::start(&format!(
+        "{ITEMS_SQL} ALTER TABLE items ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON items USING (team_id = current_setting('app.team')::bigint)"
+    ));
+    let cluster = start_cluster_with(&database, &["-- filter: id = id\nSELECT id FROM items WHERE :filter"], &[]);
+    let (claims, version) = (json!({"sub": "1", "team": 1}), commit_mutation(&database, &cluster, 0, "SELECT"));
+    for (filter, expected_rows) in
+        [(json!({"or": []}), json!([])), (json!({"not": {"or": []}}), json!([[1]])), (json!({"and": []}), json!([[1]]))]
+    {
+        let response = query_with_params(&cluster, 0, &json!({"filter": filter}), &claims, &version);
+        assert_eq!(response["rows"], expected_rows, "{filter}: {response}");
     }
 }
 

@@ -55,6 +55,7 @@ pub(super) struct Inlining<'a> {
     pub context: Context<'a>,
     /// The descriptions of the definitions that enclose the current construct, each with its reading role.
     open_definitions: Vec<(String, Option<&'a str>)>,
+    is_in_policy: bool,
     pub definition_count: usize,
     pub later_columns: LaterColumns,
     /// See `BoundStatement::policy_blocks`.
@@ -167,7 +168,7 @@ impl<'a> Binder<'a> {
     pub(super) fn apply_restriction(&mut self, relation: &ObjectName, from: &mut BoundFrom) -> Result<()> {
         let Some(role) = self.inlining.context.get_reading_role() else { return Ok(()) };
         self.record_role(role)?;
-        let Some(Restriction { readable_columns, policies, lacks_schema_usage, .. }) =
+        let Some(Restriction { readable_columns, policies, replaced_policies, lacks_schema_usage, .. }) =
             self.schema.definitions.find_restriction(role, relation)
         else {
             if self.get_lookups().is_some() {
@@ -180,7 +181,9 @@ impl<'a> Binder<'a> {
         {
             bail!(self.location, "permission denied: role \"{role}\" may not read \"{}\"", relation.key);
         }
-        if let Some(policies) = policies {
+        // No condition of a query can restrict the rows that a policy reads.
+        let is_replacement_ignored = self.inlining.is_in_policy && !self.has_legacy_resolution();
+        if let Some(policies) = policies.as_ref().or(replaced_policies.as_ref().filter(|_| is_replacement_ignored)) {
             self.record_definition((
                 &relation.key,
                 Vec::from_iter(policies.iter().map(|it| (it.is_restrictive, &it.condition))),
@@ -189,7 +192,10 @@ impl<'a> Binder<'a> {
             let description = format!("the policies of table \"{}\"", relation.key);
             let first_index = self.variables.infos.len() as u32;
             let block_count = self.inlining.policy_blocks.len();
-            self.inline_definition(description, context, |binder| binder.bind_policies(policies, relation, from))?;
+            let was_in_policy = std::mem::replace(&mut self.inlining.is_in_policy, true);
+            let result = self.inline_definition(description, context, |it| it.bind_policies(policies, relation, from));
+            self.inlining.is_in_policy = was_in_policy;
+            result?;
             if self.schema.cluster_version >= POLICY_CHECK_VERSION {
                 self.inlining.policy_blocks.splice(block_count.., [from.block.clone()]);
             }

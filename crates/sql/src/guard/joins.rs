@@ -27,7 +27,12 @@ pub(super) fn list_unjoined_tables(statement: &BoundStatement, tested: VariableS
 /// Returns the tables that no claim restricts, in a `statement` without a guard. Its own conditions can act as one.
 pub(crate) fn list_unrestricted_tables(statement: &BoundStatement) -> Vec<&TableReference> {
     let claims = statement.variables.list_parameters().into_iter().filter(|it| statement.variables.is_claim(*it));
-    analyze_statement(statement, claims.collect(), true)
+    let mut tables = analyze_statement(statement, claims.collect(), true);
+    // A table that a policy reads keeps its own policies.
+    if statement.cluster_version >= PROOF_VERSION {
+        tables.retain(|table| table.list_outputs().is_disjoint(&statement.variables.policy_variables));
+    }
+    tables
 }
 
 fn analyze_statement(statement: &BoundStatement, tested: VariableSet, accepts_gates: bool) -> Vec<&TableReference> {

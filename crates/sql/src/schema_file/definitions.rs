@@ -588,6 +588,7 @@ impl DeclaredDefinitions {
                 relation: relation.clone(),
                 lacks_schema_usage: lacks_usage(&id),
                 readable_columns: find_columns(&id),
+                replaced_policies: None,
                 policies: (self.secured_tables.contains(&id) && !is_exempt)
                     .then(|| policies.map(|it| self.build_policy(it)).collect()),
             };
