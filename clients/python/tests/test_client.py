@@ -21,7 +21,9 @@ SCHEMA = "CREATE TABLE cards (id int PRIMARY KEY, owner text NOT NULL, rank int 
 QUERIES = """-- name: cards
 SELECT id, rank FROM cards WHERE owner = :owner ORDER BY rank, id;
 -- name: numbers
-SELECT :amount::numeric AS amount, '[0.5, 0.12345678901234567890]'::jsonb AS list;"""
+SELECT :amount::numeric AS amount, '[0.5, 0.12345678901234567890]'::jsonb AS list;
+-- name: floats
+SELECT :value::float8 AS value, '[1.00000000000000000001e+22]'::json AS list;"""
 TIMEOUT_S = 60
 
 
@@ -112,6 +114,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_keep_every_digit(self):
         result = await anext(self.subscribe("numbers", {"amount": Decimal("0.10")}))
         self.assertEqual(result.rows, ({"amount": "0.10", "list": [0.5, Decimal("0.12345678901234567890")]},))
+
+    async def test_return_each_double_precision_value_as_a_float(self):
+        for value in [1e23, -1e23, 8.41e21, 2e23, 5e-324, 0.1]:
+            (row,) = (await anext(self.subscribe("floats", {"value": value}))).rows
+            self.assertEqual((type(row["value"]), row["value"]), (float, value))
+            self.assertEqual(row["list"], [Decimal("1.00000000000000000001e+22")])
 
     async def test_raise_errors_that_a_retry_cannot_cure(self):
         for query, token, expected_code in [("missing", None, "unknown_query"), ("cards", "wrong", "unauthorized")]:

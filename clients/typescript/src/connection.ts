@@ -139,10 +139,13 @@ export class Connection {
   /** Sends the newest token if it differs from the one in force. A socket that is not open yet reads it for its `hello`. */
   sendLatestToken(): void {
     const [attempt, token] = [this.#attempt, this.#tokens.latestToken];
-    if (attempt?.token === undefined || token === undefined || attempt.token === token) return;
-    attempt.token = token;
-    attempt.isRefreshPending = true;
-    this.#sendRefresh(attempt, token);
+    if (attempt?.token === undefined || token === undefined) return;
+    if (attempt.token !== token) {
+      attempt.token = token;
+      attempt.isRefreshPending = true;
+      this.#sendRefresh(attempt, token);
+    }
+    // An equal token has a shorter validity than before.
     this.#updateHeartbeats(attempt);
   }
 

@@ -216,10 +216,18 @@ describe("tokens", () => {
   });
 
   /** Runs a gateway for 10 minutes that issues tokens of 60 s, and returns how often one expired on a connection. */
-  async function countExpiries(options: { clockErrorMs: number; hasIssueTime: boolean; isThrottled: boolean }) {
+  async function countExpiries(options: {
+    clockErrorMs: number;
+    hasIssueTime: boolean;
+    isThrottled: boolean;
+    /** The token function returns its previous token while that is valid for longer than this. */
+    renewalMarginMs?: number;
+  }) {
     const getServerTime = () => Date.now() - options.clockErrorMs;
     const expiryTimes = new Map<string, number>();
     const { recordResults, acceptSocket } = createFakeClient(() => {
+      const [previousToken, expiryTime = 0] = [...expiryTimes].at(-1) ?? [];
+      if (previousToken && expiryTime - getServerTime() > (options.renewalMarginMs ?? Infinity)) return previousToken;
       const issueTime = getServerTime() / 1000;
       const token = createToken(0, { exp: issueTime + 60, iat: options.hasIssueTime ? issueTime : undefined });
       expiryTimes.set(token, getServerTime() + MINUTE_MS);
@@ -259,6 +267,7 @@ describe("tokens", () => {
     { clockErrorMs: -90_000, hasIssueTime: true, isThrottled: true, expiryCount: 0 },
     { clockErrorMs: -90_000, hasIssueTime: false, isThrottled: false, expiryCount: 1 },
     { clockErrorMs: 90_000, hasIssueTime: false, isThrottled: true, expiryCount: 0 },
+    { clockErrorMs: 0, hasIssueTime: true, isThrottled: true, renewalMarginMs: 10_000, expiryCount: 0 },
   ])("short tokens are refreshed in time: %j", async ({ expiryCount, ...options }) => {
     expect(await countExpiries(options)).toBe(expiryCount);
   });

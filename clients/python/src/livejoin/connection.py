@@ -18,6 +18,8 @@ SLOWEST_BYTES_PER_S = 8_000
 SILENCE_TIMEOUT_S = 10
 #: Waits of this length without a message show that the local buffers are empty.
 POLL_INTERVAL_S = 0.2
+#: The significant digits that identify any `float`.
+FLOAT_DIGIT_COUNT_MAX = 17
 
 #: `default` writes a `Decimal`, a `UUID` or a `datetime` in the text form that PostgreSQL reads.
 encode_json = functools.partial(json.dumps, default=str, allow_nan=False)
@@ -155,5 +157,9 @@ class Connection:
 
 def parse_number(text: str) -> float | Decimal:
     """Returns a `Decimal` only where a `float` would lose digits, as it can inside a `json` value."""
-    number = float(text)
-    return number if Decimal(repr(number)) == Decimal(text) else Decimal(text)
+    number, decimal = float(text), Decimal(text)
+    if Decimal(repr(number)) == decimal:
+        return number
+    # PostgreSQL writes the `double precision` value 1e23 as 9.999999999999999e+22. `numeric` and `jsonb` have no exponent.
+    digit_count = len(decimal.as_tuple().digits)
+    return number if digit_count <= FLOAT_DIGIT_COUNT_MAX and text == f"{number:.{digit_count - 1}e}" else decimal
