@@ -16,7 +16,7 @@ The compiler tracks which variables can be errors, and adds operators only for t
 The source records unreadable values per column, because one flag per table made all its join keys fallible.
 
 **Row level security.** A policy can be one more conjunct of its table. No error survives a row that it rejects, wherever the planner puts it,
-so errors need no barrier in the optimizer. The limits on intermediate rows and on iterations still count hidden rows, so a policy with a
+so errors need no barrier in the optimizer. That overlooked [a policy that fails itself](bugs/T2701-failed-policy-reveals-matches.md). The limits on intermediate rows and on iterations still count hidden rows, so a policy with a
 subquery must join before any item that multiplies rows.
 
 **Wrong guesses.**

@@ -13,7 +13,7 @@ fingerprint, a dependency has another `xmin`, or a dependency has other index en
 | Keep the old definition until the stream reaches the change | Needs the LSN of the change, which only an event trigger has, and none fires for roles. Continuous DDL can therefore starve a lagging query |
 | Count every invisible row as unproven | A long snapshot elsewhere keeps such rows for hours. Only a count that has changed and is not 0 counts |
 | The count alone | It is 1 both before `CREATE POLICY` commits and after the policy is dropped. The evidence also names the holders of the lock |
-| `pg_stat_get_tuples_updated` for `pg_authid` | It lags by up to a minute, so it proves nothing, and each new password would delay every query. The source uses `xmin` if it may read that table, and otherwise distrusts gaps of over 2 s |
+| `pg_stat_get_tuples_updated` for `pg_authid` | It lags by up to a minute, so it proves nothing, and each new password would delay every query. The source uses `xmin` if it may read that table, and otherwise [misses of its backend's catalog cache](bugs/LEAK6-reverted-definition.md). It also distrusts gaps of over 2 s |
 | Distrust a gap at once | An idle database would cause a wait at each restart. It counts only once the stream has a commit from before its end that changes a row or the clock |
 | Measure a gap by the timestamps of its commits | The first design, and wrong: a session with a replication origin chooses them, and a dropped origin leaves no message. A session now times its own checks, and the cursor passes the last one's time, by PostgreSQL's clock, to a successor, for about 33 bytes per record. A quiet database writes no cursor, so a commit during its handover causes a short wait |
 | Let a new query wait after its deploy | The command would return before the query serves, and below cluster version 13 unchanged queries would wait. The deploy waits instead |

@@ -26,3 +26,6 @@ The expected failure is `report_a_slowly_repeated_failure_before_a_later_update`
 
 Reporting that last failure as `unavailable` would be true, and clients would retry. It was rejected: a query that always fails slowly, which is the common case, would never get
 its own code on a busy connection, and would be evaluated for ever. A further attempt only moves the case, since the gateway cannot tell the two apart.
+
+One option remains, and was not built: the engine could keep a failed first result, apply the commits since its start, and report the failure at the newest version. That
+needs views that live without a result, and cannot cover `result_too_large`, whose evaluation must stop at its limit.

@@ -677,6 +677,12 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2604 | fixed | [a tick hid the loss of a stored rejection](T2604-tick-hides-a-discarded-rejection.md) |
 | T2704 | fixed | [a stale connection confirmed a lost commit](T2704-stale-connection-confirms-a-lost-commit.md) |
 | T2705 | fixed | [the demo's counts disagreed with its cards after a failed move](T2705-demo-counts-after-a-failed-move.md) |
+| T2701 | **partly fixed** | [a user whose policy fails could search hidden rows](T2701-failed-policy-reveals-matches.md) |
+| T2702 | fixed | [a replaced table opened the policy of another table](T2702-replaced-table-in-a-policy.md) |
+| T3001 | fixed | [`COLLATE` found another collation than PostgreSQL](T3001-collation-on-another-search-path.md) |
+| T3002 | fixed | [a built-in function ran without `EXECUTE`](T3002-revoked-built-in-function.md) |
+| T3003 | fixed | [the Python client returned the float 1e23 as a `Decimal`](T3003-python-float-as-decimal.md) |
+| T3004 | fixed | [a hidden tab's token expired if its function returned the same one](T3004-hidden-tab-with-an-equal-token.md) |
 | T1801 | fixed | [a policy that read a table of settings ended a guarded query](T1801-policy-reads-an-unjoined-table.md) |
 
 ## Without a number
