@@ -11,14 +11,19 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from namespace_cluster import REPOSITORY, fetch_text, wait_until
 
-UPGRADE_TIMEOUT_S = 1800
+UPGRADE_TIMEOUT_S = 3600
 POLL_INTERVAL_S = 0.5
+# The order of docs/guide/upgrades.md.
+UPGRADE_ORDER = ["log", "primary", "gateway", "engine"]
+STATUS_URL_COUNT = 2
+STATUS_LENGTH_MAX = 600
 
 
 @dataclass(frozen=True)
@@ -62,34 +67,45 @@ def start_nodes(local_nodes: list[Node], arguments: argparse.Namespace) -> None:
         (arguments.directory / f"{node.name}.pid").write_text(str(supervisor.pid))
 
 
-def wait_for_restarts(nodes: list[Node], unix_time: float) -> None:
-    wait_until(
-        lambda: all(node.is_ready_after_restart(unix_time) for node in nodes),
-        f"{[node.name for node in nodes]} are ready after their restart",
-        UPGRADE_TIMEOUT_S,
-        POLL_INTERVAL_S,
-    )
+def wait_for_restart(node: Node, unix_time: float) -> None:
+    description = f"{node.name} is ready after its restart"
+    wait_until(lambda: node.is_ready_after_restart(unix_time), description, UPGRADE_TIMEOUT_S, POLL_INTERVAL_S)
+
+
+def is_cluster_healthy(nodes: list[Node], binary: Path) -> bool:
+    """Runs `livejoin status --check`, and copies the start of its output to standard error if it fails."""
+    command = [str(binary), "status", "--check", *(f"--url={node.http_url}" for node in nodes[:STATUS_URL_COUNT])]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        print(f"{time.time():.1f} {result.stderr}{result.stdout[:STATUS_LENGTH_MAX]}", file=sys.stderr, flush=True)
+    return result.returncode == 0
 
 
 def upgrade_nodes(nodes: list[Node], local_nodes: list[Node], arguments: argparse.Namespace) -> None:
-    """Restarts `local_nodes` together, once the earlier nodes of their role have restarted and all others are ready."""
-    peers = [node for node in nodes if node.role == local_nodes[0].role]
-    wait_for_restarts(peers[: peers.index(local_nodes[0])][-len(local_nodes) :], arguments.since)
-    wait_until(
-        lambda: all(node.is_ready() for node in peers), "all peers are ready", UPGRADE_TIMEOUT_S, POLL_INTERVAL_S
-    )
-    link_binary(arguments)
-    signal_time = time.time()
+    """Restarts each of `local_nodes` once its predecessor has restarted and the cluster has no problem."""
+    ordered_nodes = sorted(nodes, key=lambda node: UPGRADE_ORDER.index(node.role))
     for node in local_nodes:
+        if index := ordered_nodes.index(node):
+            wait_for_restart(ordered_nodes[index - 1], arguments.since)
+        wait_until(
+            lambda: is_cluster_healthy(ordered_nodes, arguments.binary),
+            "`status --check` succeeds",
+            UPGRADE_TIMEOUT_S,
+            POLL_INTERVAL_S,
+        )
+        link_binary(arguments)
+        signal_time = time.time()
         supervisor_id = (arguments.directory / f"{node.name}.pid").read_text()
         os.kill(int(Path(f"/proc/{supervisor_id}/task/{supervisor_id}/children").read_text()), signal.SIGTERM)
-    wait_for_restarts(local_nodes, signal_time)
-    print(f"{signal_time:.1f} {time.time() - signal_time:.1f} upgrade {','.join(node.name for node in local_nodes)}")
+        wait_for_restart(node, signal_time)
+        print(f"{signal_time:.1f} {time.time() - signal_time:.1f} upgrade {node.name}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("action", choices=["start", "upgrade"], help="`upgrade` takes one machine of a role at a time")
+    parser.add_argument(
+        "action", choices=["start", "upgrade"], help="`upgrade` takes one node of the cluster at a time"
+    )
     parser.add_argument("manifest", type=Path)
     parser.add_argument("machine", help="this machine's name in the manifest; its nodes have one role")
     parser.add_argument("--binary", type=Path, required=True, help="the executable to start, or to upgrade to")

@@ -13,8 +13,8 @@ use livejoin_progress::Version;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::Deserialize;
 
-/// How long the cluster may refuse writes before the run is aborted.
-pub const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the cluster may refuse writes before the run is aborted. A cold start at scale 1 takes over 120 s.
+pub const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(600);
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The other primaries are asked for their status once the active one has been silent for this long.
