@@ -19,4 +19,4 @@ A successor ends only the backends that are older than its control connection, w
 between the confirmation and the statement cannot end the backends of a later one.
 
 **What remains.** A Unix socket has no `tcp_user_timeout`, so a backend that is blocked on one waits for its source or a successor. And if a `FETCH` exceeds the sockets'
-buffers while the log accepts nothing for 10 s, the copy starts again.
+buffers while the log accepts nothing for 10 s, the copy starts again ([T3102](bugs/T3102-large-fetch-outlasts-its-lease.md)).

@@ -1,6 +1,6 @@
 //! Open bugs of the gateway. Each test asserts the correct behavior, and is expected to fail.
 
-use crate::harness::{Cluster, Table};
+use crate::harness::{Cluster, Table, UpstreamScenario};
 
 #[test]
 #[should_panic(expected = "O17: a resume misses a revocation that was undone while the client was offline")]
@@ -19,6 +19,20 @@ fn end_a_subscription_whose_access_was_revoked_and_granted_while_offline() {
         [(Some(1), "forbidden".to_owned())],
         "O17: a resume misses a revocation that was undone while the client was offline"
     );
+}
+
+#[test]
+#[should_panic(expected = "T3103: the periodic check marks old rows after more than 2 s")]
+fn report_staleness_within_2_s_of_a_stall_at_any_time_between_two_checks() {
+    for offset_ms in (0..200).step_by(10) {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.run_for_ms(offset_ms);
+        cluster.upstream = UpstreamScenario::NoWriter;
+        cluster.run_for_ms(2010);
+        let is_marked = !cluster.clients[client].staleness_changes.is_empty();
+        assert!(is_marked, "T3103: the periodic check marks old rows after more than 2 s, at offset_ms {offset_ms}");
+    }
 }
 
 #[test]

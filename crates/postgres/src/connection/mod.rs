@@ -87,9 +87,17 @@ impl fmt::Debug for PostgresUrl {
     }
 }
 
+/// The hosts of a URL, each as `ADDRESS:PORT`.
+#[derive(Clone)]
+pub(crate) struct HostChoice {
+    pub connected_host: String,
+    pub other_hosts: Vec<String>,
+}
+
 pub(crate) struct Connection {
     wire: Wire,
     url: PostgresUrl,
+    host_choice: HostChoice,
     /// Why the earlier hosts of `url` were skipped, as far as they have responded. `None` if `url` has one host.
     skipped_host_error: Option<SourceError>,
     /// `None` until the connection is set up.
@@ -165,11 +173,13 @@ impl Connection {
             [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
         let settings = settings.map(|(name, value)| (name, value.to_owned()));
         let has_several_hosts = parameters.hosts.len() > 1;
+        let mut hosts = Vec::from_iter(parameters.hosts.iter().map(|host| format!("{}:{}", host.address, host.port)));
         let session = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
-        let (wire, skipped_host_errors) = session.map_err(|error| SourceError::Setup(error.to_string()))?;
+        let (wire, host_index, skipped_host_errors) = session.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,
             url: url.clone(),
+            host_choice: HostChoice { connected_host: hosts.remove(host_index), other_hosts: hosts },
             skipped_host_error: has_several_hosts.then_some(SourceError::Setup(skipped_host_errors)),
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
@@ -202,6 +212,10 @@ impl Connection {
     #[cfg(test)]
     pub fn get_url(&self) -> &PostgresUrl {
         &self.url
+    }
+
+    pub fn get_host_choice(&self) -> &HostChoice {
+        &self.host_choice
     }
 
     /// Returns `None` if the URL has one host.

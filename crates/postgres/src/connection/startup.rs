@@ -35,28 +35,29 @@ const FAILED_HOST_DELAY: Duration = Duration::from_millis(750);
 /// That delay, by the index of each host whose last connection attempt has failed.
 pub(super) type HostDelays = Arc<Mutex<BTreeMap<usize, Duration>>>;
 
-/// Tries each host in order. `settings` are sent with the startup message. Also returns the errors of the skipped hosts.
+/// Tries each host in order. `settings` are sent with the startup message. Also returns the index of the host, and the errors of
+/// the skipped ones.
 ///
 /// An attempt that outlasts its delay continues in the background, so the host regains its rank once it accepts a session.
 pub(super) async fn open_session(
     parameters: Arc<Parameters>,
     settings: &[(&'static str, String)],
     host_delays: &HostDelays,
-) -> Result<(Wire, String)> {
+) -> Result<(Wire, usize, String)> {
     let mut errors = Vec::new();
     let mut deferred_attempts = Vec::new();
     for index in 0..parameters.hosts.len() {
         let delay = host_delays.lock().expect("no holder panics").get(&index).copied().unwrap_or(Duration::MAX);
         let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), host_delays.clone()));
         match tokio::time::timeout(delay, &mut attempt).await.ok().transpose()? {
-            Some(Ok(wire)) => return Ok((wire, errors.join("\n"))),
+            Some(Ok(wire)) => return Ok((wire, index, errors.join("\n"))),
             Some(Err(error)) => errors.push(error),
-            None => deferred_attempts.push(attempt),
+            None => deferred_attempts.push((index, attempt)),
         }
     }
-    for attempt in deferred_attempts {
+    for (index, attempt) in deferred_attempts {
         match attempt.await? {
-            Ok(wire) => return Ok((wire, errors.join("\n"))),
+            Ok(wire) => return Ok((wire, index, errors.join("\n"))),
             Err(error) => errors.push(error),
         }
     }

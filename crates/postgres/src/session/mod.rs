@@ -181,8 +181,8 @@ async fn open_replication(
     retry.initial_flush_lsn = flush_lsn;
     // Before the timeouts of physical replication, which a handover would only repeat.
     enable_statistics(&mut replication).await?;
-    let server_start_us = target.server_start_us;
-    handle.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
+    let (server_start_us, host) = (target.server_start_us, replication.get_host_choice().connected_host.clone());
+    handle.call(move |ingest| ingest.mark_connected(server_start_us, Some(host))).await?;
     retry.is_proof_postponed = false;
     let resume_point = handle.call(|ingest| ingest.get_resume_point()).await?;
     let Some(old) = followed_server.map(|it| it.identity).filter(|old| old.system_id == server.system_id) else {
@@ -257,6 +257,8 @@ async fn replicate_tables(
         // The next session reads the proof, and then reloads.
         Err(reload) if retry.is_proof_postponed => return Err(reload.into()),
         Err(mut reload) => {
+            let hosts = session.replication.get_host_choice().clone();
+            handle.call(move |ingest| ingest.check_reload_host(server, &hosts, wal_proof)).await??;
             reload.suggests_loss |= retry.reload.as_ref().is_some_and(|earlier| earlier.suggests_loss);
             let mut mapping = compiled.current;
             let mut unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await;

@@ -257,6 +257,38 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "T3102: the backend has ended while a healthy source waited for the log")]
+    fn continue_a_large_fetch_after_a_long_wait_for_the_log() {
+        const LOG_DELAY: Duration = Duration::from_secs(30);
+        let server = TestPostgres::start();
+        let sql = "CREATE TABLE items (id integer PRIMARY KEY, body text);
+            INSERT INTO items SELECT id, repeat('x', 4 << 20) FROM generate_series(1, 16) id";
+        server.connect().batch_execute(sql).unwrap();
+        let queries_sql = "-- name: result\nSELECT id, body FROM items;".to_owned();
+        let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+        let url: PostgresUrl = server.get_url().parse().unwrap();
+        let read_rows = async {
+            let mut connection = Connection::open_for_queries(&url, "test").await?;
+            let catalog = Catalog::read(&mut connection, &"test".parse().unwrap(), &source).await?;
+            let mapping = Mapping::build(catalog, &source, &Schema::default())?;
+            connection.execute("BEGIN").await?;
+            let mut reader = TableReader::new(&mapping.tables[0]);
+            reader.open_cursor(&mut connection, PageRange::default()).await?;
+            reader.fetch_rows(&mut connection).await?;
+            let deadline = Instant::now() + LOG_DELAY;
+            let poll_capacity = || async { Ok((Instant::now() >= deadline).then_some(())) };
+            let read_remaining_rows = async {
+                reader.wait_for_capacity(&mut connection, &url, poll_capacity).await?;
+                while reader.fetch_rows(&mut connection).await?.is_some() {}
+                Ok::<_, SourceError>(())
+            };
+            Ok(read_remaining_rows.await)
+        };
+        let result = livejoin_runtime::block_on_local(read_rows).unwrap();
+        result.expect("T3102: the backend has ended while a healthy source waited for the log");
+    }
+
+    #[test]
     fn notice_a_blocked_session_during_a_fetch_while_no_connection_is_free() {
         let server = TestPostgres::start();
         let sql = "CREATE TABLE items (id integer PRIMARY KEY, body text);

@@ -123,7 +123,7 @@ impl Step<'_, '_> {
         match phase {
             Phase::Connecting => {
                 let server_state = self.connection.get_server_state();
-                self.ingest.mark_connected(server_state.server_start_us);
+                self.ingest.mark_connected(server_state.server_start_us, None);
                 Ok(Phase::Confirming { confirmation_id: self.ingest.request_confirmation(), server_state })
             }
             Phase::Confirming { confirmation_id, server_state } if self.ingest.is_confirmed(confirmation_id) => {

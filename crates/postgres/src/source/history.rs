@@ -30,6 +30,9 @@ const BATCH_ANCHOR_COUNT_MAX: usize = 4;
 pub(super) struct History {
     /// The start time of the server that is known to have every version that the log confirms. `None` if none is.
     pub server_start_us: Option<i64>,
+    /// The host of the URL through which that server was last reached. Release 12 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use super::check_gaps::CheckGaps;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow, WalPosition};
 use super::cleanup::Cleanup;
 use super::deployment::Deployment;
-use super::history::PastAnchors;
+use super::history::{History, PastAnchors};
 use super::migration::CompiledSources;
 use super::observations::{Observation, Observations};
 use super::origin_rows::OriginRows;
@@ -84,8 +84,8 @@ pub(super) struct Active {
     pub deployment: Deployment,
     /// Whether the last session has ended, and no later one has connected to a primary.
     pub is_disconnected: bool,
-    /// The start time of the session's server.
-    pub server_start_us: Option<i64>,
+    /// The `Origin::history` that applies once the session's server is adopted.
+    pub session_history: History,
     origin_rows: OriginRows,
     pub(super) log_refusal: Option<String>,
     pub stream: Option<Stream>,
@@ -203,7 +203,7 @@ impl Active {
             last_error: None,
             deployment,
             is_disconnected: false,
-            server_start_us: None,
+            session_history: History::default(),
             origin_rows,
             stream: None,
             is_marker_requested: false,
@@ -320,8 +320,8 @@ impl Ingest<'_> {
     }
 
     /// Records that the session has opened both of its connections to a primary.
-    pub fn mark_connected(&mut self, server_start_us: i64) {
-        self.active.server_start_us = Some(server_start_us);
+    pub fn mark_connected(&mut self, server_start_us: i64, host: Option<String>) {
+        self.active.session_history = History { server_start_us: Some(server_start_us), host };
         self.active.is_disconnected = false;
     }
 
@@ -727,7 +727,7 @@ impl Ingest<'_> {
         }
         if let Some(server) = self.active.get_stream_mut().pending_server.take() {
             self.active.get_snapshot_mut().server = server;
-            self.active.origin.history.server_start_us = self.active.server_start_us;
+            self.active.origin.history = self.active.session_history.clone();
             self.active.is_origin_changed = true;
         }
         let stream = self.active.get_stream_mut();

@@ -21,7 +21,8 @@ use super::deployment::DeployId;
 use super::history::{PastAnchor, WalProof};
 use super::ingest::Ingest;
 use super::staged_rows::StagedRows;
-use crate::error::Reload;
+use crate::connection::HostChoice;
+use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 use crate::session::TableStates;
@@ -29,6 +30,24 @@ use crate::setup::SlotName;
 use crate::tables::{CopiedRow, DefinitionHistory, UNPROVEN_REASON, add_query_waits, list_lookup_waits};
 
 impl Ingest<'_> {
+    /// Refuses a reload from `server` if another host of the URL had the log's server with the same timeline id, unless
+    /// `server` has all its commits. Two promoted standbys of one primary get the same id, and either may be the current one.
+    pub fn check_reload_host(&self, server: ServerIdentity, hosts: &HostChoice, proof: WalProof) -> Result<()> {
+        let is_ambiguous = self.get_newest_server() == Some(server)
+            && self.is_new_run()
+            && proof.surviving_position < self.writer.get_version().position;
+        match &self.active.origin.history.host {
+            Some(host) if is_ambiguous && *host != hosts.connected_host && hosts.other_hosts.contains(host) => {
+                Err(SourceError::Setup(format!(
+                    "host {} has the same timeline {} as {host}, which the source has followed, but may lack its commits. \
+                     To reload from it, give the source a URL without {host}",
+                    hosts.connected_host, server.timeline
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Forks the log for a snapshot of `server`. The caller waits for `is_flushed` before and after.
     pub fn start_reload(&mut self, reload: &Reload, server: ServerIdentity, proof: WalProof) {
         self.metrics.reloads.inc();
@@ -39,7 +58,7 @@ impl Ingest<'_> {
         if may_lack_commits {
             self.record_proof(&mut schema, snapshot.as_ref(), proof);
         }
-        self.active.origin.history.server_start_us = self.active.server_start_us;
+        self.active.origin.history = self.active.session_history.clone();
         if let Some(anchor) = self.active.anchor.take() {
             self.active.past_anchors.add_anchor(anchor, head);
         }
@@ -86,7 +105,7 @@ impl Ingest<'_> {
     }
 
     pub(super) fn is_new_run(&self) -> bool {
-        self.active.origin.history.server_start_us != self.active.server_start_us
+        self.active.origin.history.server_start_us != self.active.session_history.server_start_us
     }
 
     /// Returns the anchors to look for in the server's WAL before `reload`, the newest first. A server that has not restarted
