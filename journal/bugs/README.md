@@ -663,6 +663,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2004 | **partly fixed** | [an import during the load of a further column stalled unchanged queries](T2004-import-waits-for-a-widening.md) |
 | T2301 | fixed | [a rewind restored revoked access for a query without a guard](T2301-rewind-restores-access-without-a-guard.md) |
 | T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
+| T2703 | fixed | [each wait compiled all queries, and the delay caused the next wait](T2703-each-wait-compiles-all-queries.md) |
 | T3101 | fixed | [the source moved between two promoted standbys with one timeline id](T3101-siblings-share-a-timeline-id.md) |
 | T3102 | **open** | [a large fetch loses its backend while the log accepts nothing](T3102-large-fetch-outlasts-its-lease.md) |
 | T3103 | **open** | [old rows are marked up to 0.2 s late](T3103-periodic-check-marks-late.md) |

@@ -305,7 +305,8 @@ impl Engine {
 
     /// The deploy is at or below `version`.
     fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: Bytes) {
-        let application = match Application::decode_with(&encoded, Schema::use_first_copy_ids) {
+        let previous = self.replica.as_ref().map(|replica| &*replica.application);
+        let application = match Application::decode_with(&encoded, previous, Schema::use_first_copy_ids) {
             Ok(application) => application,
             Err(error) => {
                 // Serving the previous application instead would give wrong answers for the changed queries.

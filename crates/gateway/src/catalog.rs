@@ -88,6 +88,10 @@ impl Catalog {
         Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries, stream_waits }
     }
 
+    pub fn get_application(&self) -> &Application {
+        &self.application
+    }
+
     pub fn get_position_gaps(&self) -> &PositionGaps {
         &self.application.writer_state.position_gaps
     }

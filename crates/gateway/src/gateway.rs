@@ -416,7 +416,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn adopt_context(&mut self, context: LogContext) -> anyhow::Result<()> {
         let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
         if is_deploy {
-            self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
+            let previous = self.services.catalog.as_ref().map(Catalog::get_application);
+            let application = Application::decode_with(&context.application, previous, |_| {})?;
+            self.services.catalog = Some(Catalog::new(application));
         }
         self.services.log_tag = context.log_tag;
         self.services.engines.log.context_version = context.version;

@@ -29,6 +29,8 @@ use crate::settings::UpstreamSettings;
 #[derive(Clone)]
 pub(crate) struct Mapping {
     pub application: Arc<Application>,
+    /// The first compilation, which has decided the refusals and the partitioning of `application`. Kept only for reuse.
+    draft_application: Arc<Application>,
     /// The tables that queries read, or that `retain_stored_columns` keeps.
     pub tables: Vec<Arc<TableMapping>>,
     /// While a query does not compile: the described tables that no other query reads.
@@ -117,11 +119,23 @@ impl Mapping {
     ///
     /// A table keeps the id that it has in `previous`. The others get ids from `previous.next_table_id` on.
     pub fn build_partial(catalog: Catalog, source: &ApplicationSource, previous: &Schema) -> Result<Self> {
+        Self::rebuild_partial(catalog, source, previous, None)
+    }
+
+    /// As `build_partial`. It shares the queries of `known_mapping` if the catalog has not changed for them.
+    pub fn rebuild_partial(
+        catalog: Catalog,
+        source: &ApplicationSource,
+        previous: &Schema,
+        known_mapping: Option<&Self>,
+    ) -> Result<Self> {
+        let known_applications = known_mapping.into_iter().flat_map(|it| [&*it.application, &it.draft_application]);
         let declarations = ApplicationSource { schema_sql: source.schema_sql.clone(), ..ApplicationSource::default() };
         let declarations = Application::compile(&declarations, None)?;
         let mut schema = build_schema(&catalog, source, &declarations, previous)?;
         livejoin_sql::remove_replaced_policies(source, &mut schema)?;
-        let application = Application::compile_each_query(Arc::new(schema.clone()), &source.queries_sql)?;
+        let application =
+            Application::reuse_or_compile(Arc::new(schema.clone()), &source.queries_sql, known_applications.clone())?;
         let queries = application.list_queries().iter();
         let used_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
         let unrestricted_queries = list_unrestricted_queries(source, &application)?.into_iter();
@@ -136,7 +150,10 @@ impl Mapping {
         {
             table.partition_column = None;
         }
-        let application = Arc::new(Application::compile_each_query(Arc::new(schema), &source.queries_sql)?);
+        let draft_application = Arc::new(application);
+        let known_applications = known_applications.chain([&*draft_application]);
+        let application =
+            Arc::new(Application::reuse_or_compile(Arc::new(schema), &source.queries_sql, known_applications)?);
         let map_table = |&id: &TableId| {
             let table = application.get_schema().get_table(id).expect("a query reads the table");
             let upstream = catalog.tables.iter().find(|upstream| upstream.name == table.name);
@@ -157,6 +174,7 @@ impl Mapping {
         let is_unread = |upstream: &&CatalogTable| has_refusal && tables.iter().all(|it| it.upstream.id != upstream.id);
         Ok(Self {
             application,
+            draft_application,
             unread_tables: catalog.tables.iter().filter(is_unread).cloned().collect(),
             tables,
             named_enum_ids: catalog.list_named_enums(),
@@ -197,7 +215,13 @@ impl Mapping {
 
     /// Compiles the queries against `schema`, which differs from their own in table ids, wait reasons and `NOT NULL`.
     pub fn compile_application(&self, schema: Schema) -> Application {
-        Application::compile_each_query(Arc::new(schema), self.application.get_queries_sql())
+        self.reuse_or_compile(schema, None)
+    }
+
+    /// As `compile_application`. It may also share the queries of `known_application`.
+    pub fn reuse_or_compile(&self, schema: Schema, known_application: Option<&Application>) -> Application {
+        let known_applications = known_application.into_iter().chain([&*self.application]);
+        Application::reuse_or_compile(Arc::new(schema), self.application.get_queries_sql(), known_applications)
             .expect("the queries were split before")
     }
 

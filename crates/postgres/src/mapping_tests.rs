@@ -89,3 +89,21 @@ fn round_only_a_parameter_that_is_compared_with_an_array_of_a_domain() {
         }
     });
 }
+
+#[test]
+fn compile_the_queries_again_only_if_the_catalog_has_changed_for_them() {
+    check_mapping("", async |connection, known| {
+        let queries_sql = known.application.get_queries_sql().to_owned();
+        let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+        for (sql, is_shared) in
+            [("TRUNCATE public.items", true), ("ALTER TABLE public.prices ALTER gross SET NOT NULL", false)]
+        {
+            connection.execute(sql).await.unwrap();
+            let catalog = Catalog::read(connection, &"test".parse().unwrap(), &source).await.unwrap();
+            let mapping =
+                Mapping::rebuild_partial(catalog, &source, known.application.get_schema(), Some(&known)).unwrap();
+            let [old, new] = [&known, &mapping].map(|it| &it.application.list_queries()[0]);
+            assert_eq!(std::sync::Arc::ptr_eq(old, new), is_shared, "{sql}");
+        }
+    });
+}

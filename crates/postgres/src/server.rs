@@ -106,7 +106,11 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         commit_interval: options.commit_interval.into(),
         migration_timeout: options.migration_timeout.into(),
     };
-    let standby_check = StandbyCheck { url: session_config.url.clone(), slot_name: session_config.slot_name.clone() };
+    let standby_check = StandbyCheck {
+        url: session_config.url.clone(),
+        slot_name: session_config.slot_name.clone(),
+        known_mapping: None,
+    };
     let temporary_directory;
     let row_directory = match &options.data_dir {
         _ if options.in_memory => None,

@@ -27,11 +27,13 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) struct StandbyCheck {
     pub url: PostgresUrl,
     pub slot_name: SlotName,
+    /// That of the previous check, whose queries the next one may share.
+    pub known_mapping: Option<Mapping>,
 }
 
 impl StandbyCheck {
     /// Reports a result to the source periodically, while it is a standby. Returns when the node has stopped.
-    pub async fn repeat_checks(self, handle: RemoteHandle<Source>) {
+    pub async fn repeat_checks(mut self, handle: RemoteHandle<Source>) {
         while let Ok(needs_check) = handle.call(|source, _| source.needs_standby_check()).await {
             if !needs_check {
                 tokio::time::sleep(STATE_POLL_INTERVAL).await;
@@ -48,7 +50,7 @@ impl StandbyCheck {
         }
     }
 
-    async fn check_upstream(&self, files: Option<(ApplicationSource, Arc<Schema>)>) -> Result<()> {
+    async fn check_upstream(&mut self, files: Option<(ApplicationSource, Arc<Schema>)>) -> Result<()> {
         let mut connection = Connection::open_for_queries(&self.url, APPLICATION_NAME).await?;
         if check_server(&mut connection, &self.slot_name).await?.is_none() {
             let name = self.slot_name.as_str();
@@ -67,7 +69,7 @@ impl StandbyCheck {
     }
 
     async fn check_files(
-        &self,
+        &mut self,
         connection: &mut Connection,
         files: &ApplicationSource,
         deployed: &Schema,
@@ -77,7 +79,8 @@ impl StandbyCheck {
                 .await?;
         // A takeover compiles at the log's cluster version, which may accept queries that a later one refuses.
         let previous = Schema { cluster_version: deployed.cluster_version, ..Schema::default() };
-        let mapping = Mapping::build_partial(catalog, files, &previous)?;
+        let mapping = Mapping::rebuild_partial(catalog, files, &previous, self.known_mapping.as_ref())?;
+        let mapping = self.known_mapping.insert(mapping);
         mapping.check_servable(files)?;
         ShadowingCheck::skip_parse_trees().check_queries(connection, &mapping.application).await
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use livejoin_data::{Schema, TableId};
+use livejoin_data::{Schema, Table, TableId};
 use livejoin_progress::{PositionGaps, ProtocolRange};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -207,16 +207,31 @@ impl Application {
     }
 
     /// Fails only if `queries_sql` cannot be split into queries. The other errors become `refused_queries`.
-    pub fn compile_each_query(mut schema: Arc<Schema>, queries_sql: &str) -> Result<Self, CompileError> {
+    pub fn compile_each_query(schema: Arc<Schema>, queries_sql: &str) -> Result<Self, CompileError> {
+        Self::reuse_or_compile(schema, queries_sql, [])
+    }
+
+    /// As `compile_each_query`, but shares the queries of one of `known_applications` if compiling would give the same ones.
+    /// Most deploy records only start or end a wait, and compiling can take seconds.
+    pub fn reuse_or_compile<'a>(
+        mut schema: Arc<Schema>,
+        queries_sql: &str,
+        known_applications: impl IntoIterator<Item = &'a Self>,
+    ) -> Result<Self, CompileError> {
         let queries_sql = strip_byte_order_mark(queries_sql);
         let attach_queries = |error: SqlError| error.attach_source(QUERIES_FILE_NAME, queries_sql);
         let texts = split_queries(queries_sql).map_err(attach_queries)?;
         let all_sql = schema.definitions.append_texts(queries_sql);
         add_library_zones(&mut schema, &all_sql);
         let guard_names = texts.iter().filter_map(|text| Some(text.guard.as_ref()?.0.clone())).collect();
-        let mut queries = Vec::new();
-        let mut refused_queries = Vec::new();
-        for (text, result) in texts.iter().zip(compile_query_texts(&schema, &texts, &guard_names)) {
+        let compiler_input = extract_compiler_input(&schema);
+        let has_same_input =
+            |known: &&Self| known.queries_sql == queries_sql && extract_compiler_input(&known.schema) == compiler_input;
+        let (mut queries, mut refused_queries, results) = match known_applications.into_iter().find(has_same_input) {
+            Some(known) => (known.queries.clone(), known.refused_queries.clone(), Vec::new()),
+            None => (Vec::new(), Vec::new(), compile_query_texts(&schema, &texts, &guard_names)),
+        };
+        for (text, result) in texts.iter().zip(results) {
             match result {
                 Ok(query) => queries.push(Arc::new(query)),
                 Err(error) => {
@@ -244,7 +259,13 @@ impl Application {
 
     /// Compiles the same queries against `schema`.
     pub fn replace_schema(&self, schema: Schema) -> Self {
-        let application = Self::compile_each_query(Arc::new(schema), &self.queries_sql);
+        self.replace_schema_reusing(schema, None)
+    }
+
+    /// As `replace_schema`. It may also share the queries of `known_application`.
+    pub fn replace_schema_reusing(&self, schema: Schema, known_application: Option<&Self>) -> Self {
+        let known_applications = [self].into_iter().chain(known_application);
+        let application = Self::reuse_or_compile(Arc::new(schema), &self.queries_sql, known_applications);
         Self {
             writer_state: self.writer_state.clone(),
             initial_time_us: self.initial_time_us,
@@ -270,11 +291,15 @@ impl Application {
     /// A stored query that this build refuses fails alone, with the queries that it guards: [`Self::get_query`] returns
     /// the cause.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Self::decode_with(bytes, |_| {})
+        Self::decode_with(bytes, None, |_| {})
     }
 
-    /// As `decode`, but calls `edit_schema` before the queries are compiled.
-    pub fn decode_with(bytes: &[u8], edit_schema: impl FnOnce(&mut Schema)) -> Result<Self, DecodeError> {
+    /// As `decode`, but calls `edit_schema` before the queries are compiled, and may share those of `known_application`.
+    pub fn decode_with(
+        bytes: &[u8],
+        known_application: Option<&Self>,
+        edit_schema: impl FnOnce(&mut Schema),
+    ) -> Result<Self, DecodeError> {
         let EncodedApplication { writer_state, initial_time_us, has_checked_files, mut schema, queries_sql } =
             EncodedApplication::decode(bytes)?;
         edit_schema(Arc::make_mut(&mut schema));
@@ -282,7 +307,7 @@ impl Application {
             writer_state,
             initial_time_us,
             has_checked_files,
-            ..Self::compile_each_query(schema, &queries_sql)?
+            ..Self::reuse_or_compile(schema, &queries_sql, known_application)?
         };
         let has_unverified_rows = bytes[0] == 1 && application.is_from_postgres();
         Ok(if has_unverified_rows { application.mark_tables_unverified() } else { application })
@@ -396,6 +421,22 @@ impl Application {
     pub fn get_used_columns(&self, table: TableId) -> Vec<usize> {
         let columns = self.queries.iter().filter_map(|query| query.list_used_columns().remove(&table)).flatten();
         Vec::from_iter(columns.collect::<BTreeSet<usize>>())
+    }
+}
+
+/// Returns `schema` without the state of the log, on which no query of `queries.sql` depends.
+fn extract_compiler_input(schema: &Schema) -> Schema {
+    let clear_state = |table: &Table| Table { wait_reason: None, equal_copies: Vec::new(), ..table.clone() };
+    Schema {
+        tables: schema.tables.iter().map(clear_state).collect(),
+        next_table_id: TableId(0),
+        complete_position: 0,
+        upstream_forks: BTreeMap::new(),
+        proven_loss: None,
+        waiting_streams: Vec::new(),
+        waiting_queries: BTreeMap::new(),
+        upcoming_columns: BTreeMap::new(),
+        ..schema.clone()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use expect_test::expect;
-use livejoin_data::{Datum, InputId, StreamId, TableId, encode_row};
+use livejoin_data::{Datum, InputId, Schema, StreamId, TableId, encode_row};
 use livejoin_sql::{Application, ApplicationSource, CompileError, DecodeError, JsonObject};
 use serde_json::json;
 
@@ -995,4 +995,30 @@ fn refuse_only_the_views_that_could_use_an_explicit_cast_without_a_subscriber_ro
     let compile = |query: &str| compile_files(schema_sql, &format!("-- name: result\n{query}"), None).err();
     assert!(compile("SELECT title FROM moods").is_some_and(|error| error.to_string().contains("user-defined cast")));
     assert_eq!(compile("SELECT double(id) FROM issues").map(|error| error.to_string()), None);
+}
+
+#[test]
+fn compile_no_query_for_a_deploy_that_only_changes_waits() {
+    let known = compile_files(SCHEMA, QUERIES, None).unwrap();
+    let shares_queries =
+        |application: &Application| Arc::ptr_eq(&application.list_queries()[0], &known.list_queries()[0]);
+    let mut schema = Schema::clone(known.get_schema());
+    schema.tables[0].wait_reason = Some("it is being copied".to_owned());
+    schema.waiting_queries.insert("issue".to_owned(), "a policy may have changed".to_owned());
+    schema.upcoming_columns.insert(schema.tables[0].id, [0].into());
+    schema.upstream_forks.insert(2, 100);
+    schema.complete_position = 200;
+    let waiting = known.replace_schema(schema.clone());
+    let decoded = Application::decode_with(&waiting.encode(), Some(&known), |_| {}).unwrap();
+    let compiled = Application::decode(&waiting.encode()).unwrap();
+    for application in [&waiting, &decoded] {
+        assert!(shares_queries(application));
+        assert_eq!(**application.get_schema(), schema);
+        assert!(application.iter_served_queries().eq(compiled.iter_served_queries()));
+    }
+
+    let other_queries = compile_files(SCHEMA, &QUERIES.replace("SELECT title", "SELECT body"), None).unwrap();
+    assert!(!shares_queries(&Application::decode_with(&other_queries.encode(), Some(&known), |_| {}).unwrap()));
+    schema.query_refusals.insert("is_team".to_owned(), "it has an overload".to_owned());
+    assert_eq!(known.replace_schema(schema).list_refused_queries().len(), 2);
 }

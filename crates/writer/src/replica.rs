@@ -507,7 +507,8 @@ impl WriterReplica {
     }
 
     fn decode_application(&mut self, encoded: Option<&Bytes>) -> Option<Arc<Application>> {
-        let decoded = encoded.map(|bytes| Application::decode(bytes)).transpose();
+        let decoded =
+            encoded.map(|bytes| Application::decode_with(bytes, self.application.as_deref(), |_| {})).transpose();
         self.is_application_unreadable = decoded.is_err();
         let decoded = decoded.inspect_err(|error| tracing::error!(%error, "cannot decode the log's application"));
         decoded.ok().flatten().map(Arc::new)

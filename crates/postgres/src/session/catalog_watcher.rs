@@ -147,7 +147,8 @@ impl CatalogWatcher {
         config: &SessionConfig,
     ) -> Result<()> {
         let started_at = Instant::now();
-        let (sources, schema) = handle.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
+        let (mut sources, schema) = handle.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
+        sources.known_mapping = Some(self.mapping.clone());
         let table_states = self.guard.reverts.get_states().clone();
         let result = compile_sources(connection, config, &sources, &schema, table_states, &mut self.shadowing).await;
         self.is_blocked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
@@ -212,16 +213,24 @@ pub(super) async fn compile_sources(
     if known_expressions.is_some() {
         connection.execute(LOCK_TIMEOUT_SQL).await?;
     }
-    let current =
-        read_mapping(connection, config, &sources.current, previous, sources.is_first_deploy, known_expressions)
-            .await?
-            .retain_stored_columns(&sources.revisions);
+    let known_mapping = sources.known_mapping.as_ref();
+    let current = read_mapping(
+        connection,
+        config,
+        &sources.current,
+        previous,
+        sources.is_first_deploy,
+        known_expressions,
+        known_mapping,
+    )
+    .await?
+    .retain_stored_columns(&sources.revisions);
     let mut target = None;
     if let Some((id, source)) = &sources.target {
         connection.execute("SAVEPOINT target").await?;
         // A deploy resolves every table name again.
         let unbound_schema = Schema { names: None, ..previous.clone() };
-        let result = read_mapping(connection, config, source, &unbound_schema, false, known_expressions).await;
+        let result = read_mapping(connection, config, source, &unbound_schema, false, known_expressions, None).await;
         let result = result.and_then(|mapping| match mapping.lacks_locked_expression() {
             true => Ok(mapping),
             false => mapping.check_deployable(source, &current).map(|()| mapping),
@@ -283,14 +292,17 @@ pub(super) async fn read_mapping(
     previous: &Schema,
     is_strict: bool,
     known_expressions: Option<&KnownExpressions>,
+    known_mapping: Option<&Arc<Mapping>>,
 ) -> Result<Arc<Mapping>> {
     let mut read_scope = async |scope| {
         let catalog =
             Catalog::read_scope(connection, &config.slot_name, source, Some(previous), scope, known_expressions)
                 .await?;
         // The session's thread has to send heartbeats meanwhile.
-        let (files, previous) = (source.clone(), previous.clone());
-        let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));
+        let (files, previous, known_mapping) = (source.clone(), previous.clone(), known_mapping.cloned());
+        let compilation = tokio::task::spawn_blocking(move || {
+            Mapping::rebuild_partial(catalog, &files, &previous, known_mapping.as_deref())
+        });
         connection.renew_lease_during(compilation).await?.expect("the compiler does not panic")
     };
     // The stream waits meanwhile, and describing 10,000 tables takes seconds. Only an error can depend on the other tables:
@@ -334,7 +346,8 @@ mod tests {
             let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
             let read_schema = async {
                 let mut connection = Connection::open_for_queries(&config.url, "test").await?;
-                let mapping = read_mapping(&mut connection, &config, &source, &Schema::default(), true, None).await?;
+                let mapping =
+                    read_mapping(&mut connection, &config, &source, &Schema::default(), true, None, None).await?;
                 Ok(mapping.application.get_schema().clone())
             };
             let schema = livejoin_runtime::block_on_local(read_schema).unwrap();

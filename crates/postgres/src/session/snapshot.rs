@@ -165,6 +165,7 @@ impl Session<'_> {
                 &unused_ids,
                 is_strict,
                 no_expressions.as_ref(),
+                None,
             )
             .await?;
             self.replication.execute("ROLLBACK TO catalog; RELEASE catalog").await?;

@@ -13,6 +13,7 @@ use livejoin_writer::Approval;
 
 use super::approval::DeployApproval;
 use crate::generated::KnownExpressions;
+use crate::mapping::Mapping;
 use crate::revision::TableRevision;
 
 /// Identifies a deploy within one activation of the source.
@@ -31,6 +32,8 @@ pub(crate) struct Sources {
     pub revisions: BTreeMap<TableId, Arc<TableRevision>>,
     /// `None` if the catalog must be complete, even if that means waiting for a lock.
     pub known_expressions: Option<KnownExpressions>,
+    /// An earlier compilation of `current`, for `Mapping::rebuild_partial`.
+    pub known_mapping: Option<Arc<Mapping>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -86,6 +89,7 @@ impl Deployment {
             is_first_deploy,
             is_target_accepted: false,
             known_expressions: None,
+            known_mapping: None,
             revisions: BTreeMap::new(),
         }
     }

@@ -782,7 +782,7 @@ impl Ingest<'_> {
         self.set_upcoming_columns(application, &mut schema);
         let has_new_files = deployed.writer_state != self.active.deployment.build_writer_state();
         if changed.is_some() || has_new_files || schema != **deployed.get_schema() {
-            let application = application.replace_schema(schema);
+            let application = application.replace_schema_reusing(schema, Some(&deployed));
             let checkpoint_position = self.writer.add_commit(self.writer.get_version().position + 1).position;
             if application.reads_clock() {
                 self.replica.advance_clock(self.writer, clock_unix_time_us);

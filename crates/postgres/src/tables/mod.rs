@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, Schema, TableId, WaitingStreams};
+use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, UpcomingChange, WriterReplica};
 use pg_walstream::ColumnInfo;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -77,6 +78,8 @@ pub(crate) struct CatalogCheck {
 
 pub(crate) struct Tables {
     mappings: Mappings,
+    /// The newest result of `take_application`, whose queries the next one may share. The deployed ones read routings.
+    unrouted_application: Option<Application>,
     copies: Vec<TableCopy>,
     /// The indexes in `copies`, by the id of a table or partition.
     routes: FxHashMap<u32, Vec<usize>>,
@@ -133,6 +136,7 @@ impl Tables {
         Self {
             copies: mappings.current.tables.iter().filter_map(create_copy).collect(),
             mappings: mappings.clone(),
+            unrouted_application: None,
             routes: FxHashMap::default(),
             relation_columns: FxHashMap::default(),
             check: CatalogCheck::default(),

@@ -333,13 +333,19 @@ impl Tables {
         let broken_names = if has_same_queries { self.list_broken_queries(deployed) } else { Vec::new() };
         if !broken_names.is_empty() && !has_query_waits(&schema) {
             let schema = self.suspend_changed_queries(deployed, &old_schema, &schema, &broken_names);
-            return (schema != old_schema).then(|| current.compile_application(schema));
+            return (schema != old_schema).then(|| self.compile_application(schema, deployed));
         }
         let reasons = broken_names.into_iter().map(|name| (name, "a migration has changed what it reads"));
         add_query_waits(&mut schema, &current.application, reasons.collect());
-        let changed = (schema != old_schema || !has_same_queries).then(|| current.compile_application(schema));
+        let changed = (schema != old_schema || !has_same_queries).then(|| self.compile_application(schema, deployed));
         self.query_waits.set_deployed_application(changed.as_ref().unwrap_or(deployed));
         changed
+    }
+
+    fn compile_application(&mut self, schema: Schema, deployed: &Application) -> Application {
+        let known_application = self.unrouted_application.as_ref().unwrap_or(deployed);
+        let application = self.mappings.current.reuse_or_compile(schema, Some(known_application));
+        self.unrouted_application.insert(application).clone()
     }
 
     /// Returns the queries that do not compile, and that wait for a further transaction of their migration, or for a lock.
