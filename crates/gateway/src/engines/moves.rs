@@ -239,6 +239,12 @@ impl Moves {
             return self.request_retry(key);
         } else {
             match view.find_standby(target).map(|standby| standby.state) {
+                // The engine would compute the view up to its memory limit at each attempt.
+                None if engines.links[target].standbys.is_overloaded(partition, now)
+                    && can_keep_view(engines, key, source) =>
+                {
+                    return self.request_retry(key);
+                }
                 state @ (None | Some(StandbyState::Requested)) => {
                     if state.is_none() {
                         engines.views.request_standby(&mut engines.links, key, target);
@@ -311,6 +317,15 @@ impl Moves {
             None => self.request_retry(key),
         }
     }
+}
+
+/// Returns whether the engine of `link` serves the view without a delay, and will continue to.
+fn can_keep_view(Engines { links, views, .. }: &Engines, key: ViewKey, link: LinkKey) -> bool {
+    let address = links[link].get_address();
+    links.get_engine_health(link) == Health::Healthy
+        && !links.selector.is_draining(address)
+        && !links.selector.is_busy(address)
+        && links.selector.get_availability(address, views[key].get_spec()) == Availability::Current
 }
 
 /// Returns whether an engine refuses standbys although it keeps up with the log, so that waiting for it may not help.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Node;
 use livejoin_protocol::client::error_code;
-use livejoin_protocol::view::{Availability, AvailabilityReport, ViewEvent, ViewResponse};
+use livejoin_protocol::view::{Availability, AvailabilityReport, EndCause, ViewEvent, ViewResponse};
 
 use crate::harness::{Cluster, LIST_COUNT};
 
@@ -54,6 +54,29 @@ fn answer_a_first_result_from_the_other_replica_and_return_once_the_route_answer
     assert_live(&mut cluster, client);
     assert_eq!([cluster.count_views(route), cluster.count_all_views()], [1, 1]);
     assert_eq!(cluster.network.links.values().map(|link| link.get_standby_count()).sum::<usize>(), 1);
+}
+
+#[test]
+fn back_off_from_a_route_that_has_no_memory_for_the_standby_of_a_returning_view() {
+    let (mut cluster, route) = start_cluster();
+    cluster.engines[route].is_cold = true;
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.run_for_ms(HEDGE_DURATION_MS);
+    let mut refusal_count = 0;
+    for _ in 0..500 {
+        let link = cluster.network.links.values_mut().find(|link| link.engine_index == route).unwrap();
+        for fetch in link.fetches.extract_if(.., |fetch| fetch.is_standby) {
+            link.events.push(ViewEvent::Ended { view: fetch.view, cause: EndCause::Overloaded });
+            refusal_count += 1;
+        }
+        cluster.run_for_ms(100);
+    }
+    assert_eq!(refusal_count, 1, "T2203: a refused standby is requested again every second");
+    assert_live(&mut cluster, client);
+    cluster.engines[route].is_cold = false;
+    cluster.run_for_ms(12_000);
+    assert_live(&mut cluster, client);
+    assert_eq!(cluster.find_serving_engine(0), route);
 }
 
 #[test]

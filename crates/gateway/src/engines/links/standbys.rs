@@ -12,7 +12,8 @@ use crate::engines::ViewKey;
 /// After this time a fetch no longer counts as in flight, so that slow views do not block the others.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// For this long after an engine has dropped a standby for lack of capacity, its partition gets none there, except to move a view.
+/// For this long after an engine has dropped a standby for lack of capacity, its partition gets none there, except for a view
+/// that has to leave its engine.
 const OVERLOAD_BACKOFF: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
