@@ -45,7 +45,7 @@ of the changes since the switch would have lost those boundaries, and could have
 the copy that held its position, which also fixes [N151](bugs/N151-resume-across-a-copy.md).
 
 **Preloading** (`crates/writer/src/approval.rs`). A changed query that reads the further column would still wait for the load. So for a table of 50,000 rows or more, the writer first deploys the
-old queries with `Schema::upcoming_columns`, which engines add to their layouts. A source makes its copy live for that. The deploy then waits for an *approval*. The writer's state
+old queries with `Schema::upcoming_inputs`, whose columns engines add to their layouts. A source makes its copy live for that. The deploy then waits for an *approval*. The writer's state
 machine knows no engines, so its I/O shell asks the monitor. An engine that is not ready, or makes no progress for 20 s, is not awaited. The wait only saves time: a deploy that
 is approved early is as exact as one without it. A deploy that fails takes the columns away again.
 
@@ -72,6 +72,6 @@ board that reads no further column gave 1.3 s.
 - Operators keep the rows that they hold until those change, so such a row is in memory twice.
 - No merge of an input starts while it is replaced. Its changes wait in memory, and a bulk write meanwhile [suspends the replacement](bugs/T2004-import-waits-for-a-widening.md).
 - A deploy takes as long as the slowest engine's load. Of a smaller table, a query that reads the further column waits for its partition's load, and up to 2 s more while standbys there pass `V`.
-- A deploy that reads a further *table*, or a table replicated, [still switches](bugs/T2402-deploy-switches-before-a-further-input.md) before the engines have it.
+- A further *table*, or a table that is now read replicated, [is preloaded too](bugs/T2402-deploy-switches-before-a-further-input.md), but a further index is not.
 - A rewind to before the end of a widening loads that input again.
 - A copy is not equal if a read column changes its type, if [a value is omitted](bugs/T2003-unreadable-value-makes-a-copy-unequal.md), or before `finalize-upgrade`. Its queries then wait for the load, as before.

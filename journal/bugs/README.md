@@ -672,9 +672,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2102 | **partly fixed** | [a replaced log server stopped fetching parts that fitted](T2102-repair-flushes-a-large-file.md) |
 | T2303 | fixed | [the fixes of E6 and T402 refused safe queries](T2303-safe-sums-and-views-are-refused.md) |
 | T2401 | **open** | [a rewind to shortly after an import reads the import again](T2401-rewind-reads-an-import-again.md) |
-| T2402 | **open** | [a deploy switches before the engines have loaded a further input](T2402-deploy-switches-before-a-further-input.md) |
+| T2402 | **partly fixed** | [a deploy switches before the engines have loaded a further input](T2402-deploy-switches-before-a-further-input.md) |
 | T2403 | **partly fixed** | [a deploy never returned while rewinds recurred](T2403-rewinds-block-a-deploy.md) |
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |
+| T2203 | fixed | [an engine without room for a view computed it again every second](T2203-refused-standby-without-a-backoff.md) |
+| T2601 | **open** | [a large answer to a resume stalls the tabs that have the view](T2601-large-resume-stalls-live-tabs.md) |
 | T2501 | fixed | [a hedged first result stalled the tabs that had the view](T2501-hedge-stalls-live-tabs.md) |
 | T2502 | fixed | [after a rewind, a resent rejection committed after its successor](T2502-stream-continues-after-a-lost-rejection.md) |
 | T2602 | fixed | [a rewind kept a pipeline open whose rejection had been replayed](T2602-replayed-rejection-is-not-tracked.md) |

@@ -73,7 +73,9 @@ pub use routing::{FanOut, ReplicatedRoute, Route, RouteHop, Routing};
 pub use row::{
     EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, build_unreadable, encode_row,
 };
-pub use schema::{Column, ProvenLoss, Schema, Table, TableCopy, UnsupportedObject, WaitingStreams, get_partition};
+pub use schema::{
+    Column, ProvenLoss, Schema, Table, TableCopy, UnsupportedObject, UpcomingInput, WaitingStreams, get_partition,
+};
 pub use settings::{SessionSettings, Setting};
 pub use sort_key::{SortOrder, append_sort_key};
 pub use stream::{InputId, PartitionId, StreamId, TableId};

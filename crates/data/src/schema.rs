@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Collations, DataType, Datum, ForeignType, Names, PartitionId, ReplicatedRoute, Route, Routing, Row,
+    Collations, DataType, Datum, ForeignType, InputId, Names, PartitionId, ReplicatedRoute, Route, Routing, Row,
     SessionSettings, StreamId, TableId, Value, encode_key,
 };
 
@@ -61,10 +61,31 @@ pub struct Schema {
     /// Empty below cluster version 13, whose gateways ignore it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub waiting_queries: BTreeMap<String, String>,
-    /// By the id of a table or routing that queries read: the further columns that a pending deploy will read there, and that the
-    /// log already has. Engines load them in advance. Empty below cluster version 13.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub upcoming_columns: BTreeMap<TableId, BTreeSet<usize>>,
+    /// The inputs that a pending deploy is the first to read, or reads with further columns, if the log already has those rows.
+    /// Engines load them in advance. Empty below cluster version 13.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upcoming_inputs: Vec<UpcomingInput>,
+}
+
+/// One entry of `Schema::upcoming_inputs`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpcomingInput {
+    /// A table, a routing, or a source's staged copy of a table that no query reads. The schema lacks the last.
+    pub table: TableId,
+    /// Whether `table` has a stream in every partition.
+    pub is_partitioned: bool,
+    /// Whether each stream is an input. Otherwise the whole table is one.
+    pub is_confined: bool,
+    /// The partition of the only view that reads the whole table, if only that partition's engines need it.
+    pub view_partition: Option<PartitionId>,
+    /// The columns that the deployed queries do not read of this input.
+    pub columns: BTreeSet<usize>,
+}
+
+impl UpcomingInput {
+    pub fn has_input(&self, input: InputId) -> bool {
+        self.table == input.get_table() && self.is_confined == matches!(input, InputId::Stream(_))
+    }
 }
 
 /// Streams of one table or routing.
@@ -180,7 +201,7 @@ impl Default for Schema {
             complete_position: 0,
             waiting_streams: Vec::new(),
             waiting_queries: BTreeMap::new(),
-            upcoming_columns: BTreeMap::new(),
+            upcoming_inputs: Vec::new(),
             upstream_forks: BTreeMap::new(),
             proven_loss: None,
             query_refusals: BTreeMap::new(),
@@ -201,8 +222,7 @@ impl Schema {
         let first_ids =
             BTreeMap::from_iter(self.tables.iter().filter_map(|it| Some((it.id, it.equal_copies.first()?.id))));
         let get_first_id = |id| first_ids.get(&id).copied().unwrap_or(id);
-        let upcoming_columns = std::mem::take(&mut self.upcoming_columns).into_iter();
-        self.upcoming_columns = upcoming_columns.map(|(id, columns)| (get_first_id(id), columns)).collect();
+        self.upcoming_inputs.iter_mut().for_each(|input| input.table = get_first_id(input.table));
         let routes = self.routings.iter_mut().map(|it| &mut it.route);
         for route in routes.chain(self.replicated_routes.iter_mut().map(|it| &mut it.route)) {
             *route = route.replace_tables(|id| Some(get_first_id(id))).expect("every table has an id");

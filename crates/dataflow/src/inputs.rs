@@ -47,7 +47,7 @@ pub(crate) fn merge_layouts<'a>(programs: impl Iterator<Item = &'a Program>) -> 
 }
 
 impl Inputs {
-    /// Each input that `programs` read loses the columns that neither they nor a pending deploy of `schema` read. Any other input keeps
+    /// Each input that `programs` or a pending deploy of `schema` read loses the columns that neither reads. Any other input keeps
     /// all, since it may be read again.
     pub fn set_programs<'a>(
         &mut self,
@@ -57,10 +57,9 @@ impl Inputs {
     ) {
         self.apply_staged_changes(resources);
         self.layouts = merge_layouts(programs);
-        for (kind, layout) in &mut self.layouts {
-            if let Some(columns) = schema.upcoming_columns.get(&kind.table) {
-                Arc::make_mut(layout).add_columns(columns.iter().copied());
-            }
+        for input in &schema.upcoming_inputs {
+            let layout = self.layouts.entry(InputKind { table: input.table, is_confined: input.is_confined });
+            Arc::make_mut(layout.or_default()).add_columns(input.columns.iter().copied());
         }
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
         // The streams of a table share their layouts. An entry keeps its key's address from being reused.

@@ -32,7 +32,10 @@ pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
 /// Returns where the log has the rows of `input` at `position`.
 pub(crate) fn create_past_source(schema: &Schema, input: InputId, position: u64) -> InputSource {
     let table = schema.get_table(input.get_table());
-    let is_partitioned = table.is_some_and(|table| table.partition_column.is_some());
+    let is_partitioned = match table {
+        Some(table) => table.partition_column.is_some(),
+        None => schema.upcoming_inputs.iter().any(|it| it.has_input(input) && it.is_partitioned),
+    };
     // A routing has no copies, although its table may.
     let copy = table.filter(|table| table.id == input.get_table()).and_then(|table| table.find_copy(position));
     InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 }, copy }
@@ -168,12 +171,19 @@ impl InputManager {
     /// Loads the streams of `partition` in the background, or extends their leases.
     pub fn lease_partition(&mut self, reader: &mut LogReader, schema: &Schema, partition: PartitionId, now: Instant) {
         let streams = self.ownership.list_streams(partition).filter(|input| !self.ownership.contains(*input));
-        for input in streams.collect::<Vec<_>>() {
-            if !self.leases.contains_key(&input) {
-                reader.follow_input(create_source(schema, input), Priority::Background);
-            }
-            self.extend_lease(input, now);
+        streams.collect::<Vec<_>>().into_iter().for_each(|input| self.lease_input(reader, schema, input, now));
+    }
+
+    /// Loads `input`, which must not be owned, in the background, or extends its lease.
+    pub fn lease_input(&mut self, reader: &mut LogReader, schema: &Schema, input: InputId, now: Instant) {
+        if !self.leases.contains_key(&input) {
+            reader.follow_input(create_source(schema, input), Priority::Background);
         }
+        self.extend_lease(input, now);
+    }
+
+    pub fn get_ownership(&self) -> &Ownership {
+        &self.ownership
     }
 
     pub fn iter_leased_inputs(&self) -> impl Iterator<Item = InputId> {

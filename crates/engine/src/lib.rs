@@ -28,6 +28,7 @@ mod metrics;
 mod ownership;
 mod partitions;
 mod past_results;
+mod preloads;
 mod recent_events;
 mod record_parts;
 mod record_routing;

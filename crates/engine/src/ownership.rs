@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{InputId, PartitionId, StreamId, TableId};
+use livejoin_data::{InputId, PartitionId, Schema, StreamId, TableId};
 use livejoin_sql::Application;
 
 /// A set of inputs whose size is that of its partitions plus its tables, not their product.
@@ -18,19 +18,30 @@ impl Ownership {
     pub fn new(application: &Application, partitions: &[PartitionId]) -> Self {
         let mut ownership = Self { partitions: partitions.iter().copied().collect(), ..Self::default() };
         for query in application.list_queries() {
-            let has_one_view = query.plan.parameters.is_empty() && query.partition_value.is_none();
-            let has_views = match has_one_view {
-                true => ownership.partitions.contains(&query.get_partition(&[])),
-                false => !partitions.is_empty(),
-            };
             for input in query.get_inputs(PartitionId(0)) {
-                match input {
-                    InputId::Stream(stream) => _ = ownership.confined_tables.insert(stream.table),
-                    InputId::Table(table) => ownership.whole_tables.extend(has_views.then_some(table)),
-                }
+                let is_confined = matches!(input, InputId::Stream(_));
+                ownership.add_table(input.get_table(), is_confined, query.find_only_partition());
             }
         }
         ownership
+    }
+
+    /// Returns those of `Schema::upcoming_inputs` that an engine with `partitions` will own.
+    pub fn from_upcoming_inputs(schema: &Schema, partitions: &[PartitionId]) -> Self {
+        let mut ownership = Self { partitions: partitions.iter().copied().collect(), ..Self::default() };
+        for input in &schema.upcoming_inputs {
+            ownership.add_table(input.table, input.is_confined, input.view_partition);
+        }
+        ownership
+    }
+
+    /// `view_partition` is `None` if every partition can have views that read `table`.
+    fn add_table(&mut self, table: TableId, is_confined: bool, view_partition: Option<PartitionId>) {
+        if is_confined {
+            self.confined_tables.insert(table);
+        } else if view_partition.map_or(!self.partitions.is_empty(), |it| self.partitions.contains(&it)) {
+            self.whole_tables.insert(table);
+        }
     }
 
     pub fn contains(&self, input: InputId) -> bool {

@@ -34,6 +34,15 @@ const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(15);
 /// After rewinds have cancelled this many attempts of a replacement, its input is reloaded, which no rewind cancels.
 const REWOUND_ATTEMPT_COUNT_MAX: u32 = 3;
 
+/// Returns how many inputs may be loaded in the background for a deploy.
+pub(crate) fn get_loading_count_max(level: LoadLevel) -> usize {
+    match level {
+        LoadLevel::Current => LOADING_COUNT_MAX,
+        LoadLevel::FetchBacklog | LoadLevel::Recovering => 1,
+        LoadLevel::Behind | LoadLevel::Overloaded => 0,
+    }
+}
+
 /// The states are in the order of their transitions. An engine without a store skips `Writing` and `AwaitingPlans`.
 enum ReplacementState {
     /// The input has been paused for its unmerged changes, and no merge starts in the states below.
@@ -114,12 +123,8 @@ impl EngineReplica {
     /// This may reload an input, so the reader's events must be applied before the dataflow runs again.
     pub fn replace_stale_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
         let mut deadline = None;
-        let count_max = match self.load_level {
-            LoadLevel::Current => LOADING_COUNT_MAX,
-            LoadLevel::FetchBacklog | LoadLevel::Recovering => 1,
-            LoadLevel::Behind | LoadLevel::Overloaded => 0,
-        };
-        let mut free_count = count_max.saturating_sub(self.replacements.count_loading_inputs());
+        let mut free_count =
+            get_loading_count_max(self.load_level).saturating_sub(self.replacements.count_loading_inputs());
         while let Some(input) = self.inputs.pop_stale_input(free_count > 0) {
             free_count = free_count.saturating_sub(1);
             let attempt_count = self.replacements.rewound_attempt_counts.get(&input).copied().unwrap_or(0);
@@ -160,7 +165,7 @@ impl EngineReplica {
         let suspended_at = first_suspended_at.unwrap_or(now);
         if is_due
             && now < suspended_at + SUSPENSION_TIMEOUT
-            && self.application.get_schema().upcoming_columns.contains_key(&input.get_table())
+            && self.application.get_schema().upcoming_inputs.iter().any(|it| it.has_input(input))
         {
             let (layout, state) = (layout.clone(), ReplacementState::Suspended { until: now + SUSPENSION_DURATION });
             self.cancel_replacement(reader, input);

@@ -25,6 +25,7 @@ use crate::input_manager::{InputManager, create_source};
 use crate::load::LoadLevel;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
+use crate::preloads::Preloads;
 use crate::record_routing::RecordKind;
 use crate::replacements::Replacements;
 use crate::standby_schedule::StandbySchedule;
@@ -63,6 +64,7 @@ pub(crate) struct EngineReplica {
     pub served_change_count: usize,
     pub inputs: InputManager,
     pub replacements: Replacements,
+    pub preloads: Preloads,
     pub past_results: PastResults,
     /// The version of the newest fork that the reader has seen. A lagging input may still be below it.
     pub newest_fork: Version,
@@ -105,6 +107,7 @@ impl EngineReplica {
             inputs: InputManager::default(),
             cost_meter: CostMeter::default(),
             replacements: Replacements::default(),
+            preloads: Preloads::default(),
             newest_fork: Version::INITIAL,
             newest_deploy_version: deploy_version,
             previous_deploy_version: deploy_version,
@@ -161,7 +164,9 @@ impl EngineReplica {
 
     /// Returns the owned inputs that cannot serve views yet.
     pub fn get_loading_count(&self) -> usize {
-        self.inputs.get_loading_count() + self.bases.as_ref().map_or(0, Bases::get_sorting_count)
+        let count_sorting_inputs =
+            |bases: &Bases| bases.get_sorting_count() - self.preloads.count_sorting_inputs(bases);
+        self.inputs.get_loading_count() + self.bases.as_ref().map_or(0, count_sorting_inputs)
     }
 
     /// The inputs that a deploy adds do not count, since every replica lacks them and a fetch loads them on demand.
@@ -174,6 +179,7 @@ impl EngineReplica {
         self.is_serving_partitions =
             has_served && self.has_loaded_partitions() && self.inputs.has_partitions(partitions);
         self.inputs.set_owned_partitions(reader, &self.application, partitions, has_served, now);
+        self.preloads.set_inputs(self.application.get_schema(), partitions, self.inputs.get_ownership());
     }
 
     pub fn lease_partition(&mut self, reader: &mut LogReader, partition: PartitionId, now: Instant) {
@@ -185,6 +191,7 @@ impl EngineReplica {
     }
 
     pub fn load_rows(&mut self, input: InputId, rows: Bytes) {
+        self.preloads.count_loaded_bytes(input, rows.len());
         match &mut self.bases {
             Some(bases) => bases.add_rows(&mut self.dataflow, input, rows),
             None => self.dataflow.load_rows(input, ChangeReader::new(&rows)),
@@ -268,12 +275,14 @@ impl EngineReplica {
     pub fn maintain_inputs(&mut self, reader: &mut LogReader, fetches: &Fetches, now: Instant) -> Option<Instant> {
         let released_inputs = {
             let awaited_inputs = LazyCell::new(|| fetches.collect_awaited_inputs(&self.application));
-            self.inputs.release_expired_inputs(reader, &self.dataflow, |input| awaited_inputs.contains(&input), now)
+            let is_awaited = |input| self.preloads.has_input(input) || awaited_inputs.contains(&input);
+            self.inputs.release_expired_inputs(reader, &self.dataflow, is_awaited, now)
         };
         for input in released_inputs {
             self.cancel_replacement(reader, input);
             assert!(self.discard_input(input).is_empty(), "input {input:?} has views but no plan");
         }
+        self.preload_inputs(reader, now);
         if self.inputs.has_loaded_ownership() {
             reader.discard_held_intervals();
         }

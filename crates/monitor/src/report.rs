@@ -82,9 +82,9 @@ pub(crate) struct RoleStatus {
     pub waiting_tables: BTreeMap<String, String>,
     /// What a deploy to a PostgreSQL source waits for.
     pub pending_deploy: Option<String>,
-    /// The inputs that an engine has yet to reload with the columns of the newest deploy.
+    /// The inputs that an engine has yet to load for a pending deploy, or to reload with the columns of the newest one.
     pub stale_input_count: u64,
-    /// The bytes that it has read for such reloads since its start.
+    /// The bytes that it has read for those since its start.
     pub replacement_bytes: u64,
     /// Why a PostgreSQL source's latest session ended.
     pub error: Option<String>,

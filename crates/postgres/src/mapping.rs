@@ -489,7 +489,7 @@ fn build_schema(
         complete_position: 0,
         waiting_streams: Vec::new(),
         waiting_queries: BTreeMap::new(),
-        upcoming_columns: BTreeMap::new(),
+        upcoming_inputs: Vec::new(),
         upstream_forks: BTreeMap::new(),
         proven_loss: None,
         query_refusals: BTreeMap::new(),

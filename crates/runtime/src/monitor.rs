@@ -92,7 +92,7 @@ impl Monitor {
         self.wait_for_next_snapshot().await
     }
 
-    /// Waits for the engines to load the upcoming columns at `preloaded_version`. Returns whether `broken_queries` are unused then.
+    /// Waits for the engines to load the upcoming inputs at `preloaded_version`. Returns whether `broken_queries` are unused then.
     pub async fn approve_deploy(&self, preloaded_version: Option<Version>, broken_queries: &[String]) -> bool {
         if let Some(version) = preloaded_version {
             tracing::info!("the deploy waits until the engines have loaded its columns");

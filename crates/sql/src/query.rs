@@ -310,6 +310,11 @@ impl Query {
         get_partition(datum.unwrap_or(Datum::Null), self.partition_count)
     }
 
+    /// Returns the partition of the query's only view, if it has no parameter and no partition value.
+    pub fn find_only_partition(&self) -> Option<PartitionId> {
+        (self.plan.parameters.is_empty() && self.partition_value.is_none()).then(|| self.get_partition(&[]))
+    }
+
     /// Returns whether a scan reads only the view's partition.
     pub fn has_confined_scan(&self) -> bool {
         self.list_scans().any(|scan| scan.is_confined)

@@ -24,8 +24,7 @@ impl Application {
     /// As `list_required_routings`, but omits no route whose routing in `deployed` is readable. Its queries would otherwise wait
     /// until the engines have loaded the table.
     pub fn list_routings_after(&self, deployed: &Schema) -> RequiredRoutings {
-        let spread_queries =
-            self.list_queries().iter().filter(|it| !it.plan.parameters.is_empty() || it.partition_value.is_some());
+        let spread_queries = self.list_queries().iter().filter(|it| it.find_only_partition().is_none());
         let replicated_scans = spread_queries.flat_map(|query| query.list_scans()).filter(|it| it.is_replicated());
         let replicated_tables: BTreeSet<_> = replicated_scans.map(|scan| scan.table).collect();
         let is_useful = |route: &&Route| {
@@ -70,9 +69,16 @@ pub(crate) fn assign_routings(node: &mut Node, schema: &Schema) {
     node.list_inputs_mut().into_iter().for_each(|input| assign_routings(input, schema));
 }
 
+impl Scan {
+    /// Returns whether `routing`, which has the route of this scan, has all its columns complete.
+    pub fn can_read_routing(&self, routing: &Routing) -> bool {
+        self.list_used_columns().all(|index| routing.complete_columns.contains(&index))
+    }
+}
+
 fn assign_routing(scan: &mut Scan, schema: &Schema) {
     if let Some(routing) = scan.route.as_ref().and_then(|route| schema.find_routing(route))
-        && scan.list_used_columns().all(|index| routing.complete_columns.contains(&index))
+        && scan.can_read_routing(routing)
     {
         scan.table = routing.id;
         scan.is_confined = true;

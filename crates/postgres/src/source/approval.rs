@@ -58,13 +58,13 @@ impl Ingest<'_> {
         }
     }
 
-    /// Sets the upcoming columns of `schema`, which is to be deployed with the queries of `current`.
-    pub(super) fn set_upcoming_columns(&self, current: &Application, schema: &mut Schema) {
+    /// Sets the upcoming inputs of `schema`, which is to be deployed with the queries of `current`.
+    pub(super) fn set_upcoming_inputs(&self, current: &Application, schema: &mut Schema) {
         let approval = self.active.deployment.get_approval().filter(|_| !self.is_target_awaiting_routings());
-        let list_columns = |it: &DeployApproval| {
-            self.get_tables().list_upcoming_columns(it.config, current, schema, self.replica.get_store())
+        let list_inputs = |it: &DeployApproval| {
+            self.get_tables().list_upcoming_inputs(it.config, current, schema, self.replica.get_store())
         };
-        schema.upcoming_columns = approval.map(list_columns).unwrap_or_default();
+        schema.upcoming_inputs = approval.map(list_inputs).unwrap_or_default();
     }
 
     /// Returns whether the pending deploy must not replace `deployed` yet, although its tables and routings may be ready.
@@ -77,10 +77,10 @@ impl Ingest<'_> {
             && (approval.state.is_pending()
                 || tables.has_preloaded_copies()
                 || approval.needs_unused_queries && tables.find_breaking_changes(deployed).is_some()
-                || !tables.list_upcoming_columns(approval.config, deployed, deployed.get_schema(), store).is_empty())
+                || !tables.list_upcoming_inputs(approval.config, deployed, deployed.get_schema(), store).is_empty())
     }
 
-    /// Must follow the deploy of the upcoming columns.
+    /// Must follow the deploy of the upcoming inputs.
     pub(super) fn request_approval(&mut self) {
         let deployed = self.replica.get_application().expect("a stream follows a snapshot");
         let breaking_changes = self.get_tables().find_breaking_changes(deployed);
@@ -89,7 +89,7 @@ impl Ingest<'_> {
         };
         approval.state = Approval::Requested(PreparedDeploy {
             version: self.writer.get_version(),
-            has_upcoming_columns: !deployed.get_schema().upcoming_columns.is_empty(),
+            has_upcoming_inputs: !deployed.get_schema().upcoming_inputs.is_empty(),
             breaking_changes: breaking_changes.filter(|_| approval.needs_unused_queries),
         });
     }

@@ -779,7 +779,7 @@ impl Ingest<'_> {
         let application = changed.as_ref().unwrap_or(&deployed);
         let mut schema = self.plan_routings(application, deploy_position);
         schema.waiting_streams = self.active.get_stream_mut().tables.list_waiting_streams(&schema);
-        self.set_upcoming_columns(application, &mut schema);
+        self.set_upcoming_inputs(application, &mut schema);
         let has_new_files = deployed.writer_state != self.active.deployment.build_writer_state();
         if changed.is_some() || has_new_files || schema != **deployed.get_schema() {
             let application = application.replace_schema_reusing(schema, Some(&deployed));

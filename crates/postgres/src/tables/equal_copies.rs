@@ -27,7 +27,8 @@ pub(super) fn list_equal_copies(
         new_column.is_some_and(|it| it.data_type == old_column.data_type && it.foreign_type == old_column.foreign_type)
     };
     let used_columns = deployed.list_queries().iter().filter_map(|query| query.list_used_columns().remove(&old.id));
-    let mut used_columns = used_columns.chain(deployed_schema.upcoming_columns.get(&old.id).cloned());
+    let upcoming_inputs = deployed_schema.upcoming_inputs.iter().filter(|input| input.table == old.id);
+    let mut used_columns = used_columns.chain(upcoming_inputs.map(|input| input.columns.clone()));
     let is_equal = deployed_schema.cluster_version >= EQUAL_COPIES_VERSION
         && predecessor_id == Some(old.id)
         && deployed_schema.list_waiting_tables().all(|(waiting_table, _)| waiting_table.id != old.id)

@@ -2,11 +2,13 @@
 //!
 //! The complete copy of a large table becomes live before the deploy. It is *preloaded*: it keeps the target's columns, although
 //! the current mapping lacks them. If the deploy is abandoned, it loses them like any column that is no longer read.
+//!
+//! The copy of a table that no deployed query reads stays staged until the deploy. It keeps its id then, so engines load it by that id.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use livejoin_data::{Schema, TableId};
+use livejoin_data::{Schema, UpcomingInput};
 use livejoin_sql::{Application, BreakingChanges};
 use livejoin_writer::{ApprovalConfig, RowStore, WriterReplica};
 
@@ -54,22 +56,26 @@ impl Tables {
         !self.preloaded_ids.is_empty()
     }
 
-    /// Returns the `Schema::upcoming_columns` of `schema`, which is to be deployed with the queries of `current`.
-    pub fn list_upcoming_columns(
+    /// Returns the `Schema::upcoming_inputs` of `schema`, which is to be deployed with the queries of `current`.
+    pub fn list_upcoming_inputs(
         &self,
         config: ApprovalConfig,
         current: &Application,
         schema: &Schema,
         store: &RowStore,
-    ) -> BTreeMap<TableId, BTreeSet<usize>> {
-        let Some(target) = &self.mappings.target else { return BTreeMap::new() };
-        let find_live_id = |id| {
+    ) -> Vec<UpcomingInput> {
+        let Some(target) = &self.mappings.target else { return Vec::new() };
+        let find_copy_id = |id| {
             let mapping = target.find_table(&target.application.get_schema().get_table(id)?.name)?;
-            self.find_copy(&mapping.table.name, true)
-                .filter(|_| self.find_copy_cause(mapping).is_none())
-                .map(|it| it.id)
+            let name = &mapping.table.name;
+            let is_complete = |it: &&TableCopy| Arc::ptr_eq(&it.mapping, mapping) && it.find_wait_reason().is_none();
+            let copy = match self.find_copy(name, true) {
+                Some(live) => self.find_copy_cause(mapping).is_none().then_some(live),
+                None => self.find_copy(name, false).filter(is_complete),
+            };
+            copy.map(|it| it.id)
         };
-        config.list_upcoming_columns(current, schema, &target.application, store, find_live_id)
+        config.list_upcoming_inputs(current, schema, &target.application, store, find_copy_id)
     }
 
     /// Returns how the pending deploy would break the requests that `deployed` accepts.

@@ -285,7 +285,7 @@ impl Tables {
         }
     }
 
-    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, waiting streams and upcoming columns, and clears
+    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, waiting streams and upcoming inputs, and clears
     /// `is_deploy_due`.
     pub fn take_application(
         &mut self,
@@ -325,7 +325,7 @@ impl Tables {
             routings: Vec::new(),
             replicated_routes: Vec::new(),
             waiting_streams: Vec::new(),
-            upcoming_columns: BTreeMap::new(),
+            upcoming_inputs: Vec::new(),
             ..Schema::clone(deployed_schema)
         };
         let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();

@@ -46,13 +46,12 @@ impl<Caller> Primary<Caller> {
         let Some(config) = self.approval_config.filter(|_| self.queue.approval != Approval::Granted) else {
             return false;
         };
-        if schema.partition_count == target.get_schema().partition_count {
-            schema.upcoming_columns =
-                config.list_upcoming_columns(current, &schema, target, self.node.replica.get_store(), Some);
-        }
-        let has_upcoming_columns = !schema.upcoming_columns.is_empty();
+        let find_id = |id| schema.get_table(id).filter(|table| table.id == id).map(|table| table.id);
+        schema.upcoming_inputs =
+            config.list_upcoming_inputs(current, &schema, target, self.node.replica.get_store(), find_id);
+        let has_upcoming_inputs = !schema.upcoming_inputs.is_empty();
         let breaking_changes = needs_unused_queries.then(|| target.check_compatibility(current).err()).flatten();
-        if !has_upcoming_columns && breaking_changes.is_none() && !self.queue.approval.is_pending() {
+        if !has_upcoming_inputs && breaking_changes.is_none() && !self.queue.approval.is_pending() {
             return false;
         }
         if schema != **current.get_schema() {
@@ -61,7 +60,7 @@ impl<Caller> Primary<Caller> {
         } else if !self.queue.approval.is_pending() {
             let version = self.node.writer.get_version();
             self.queue.approval =
-                Approval::Requested(PreparedDeploy { version, has_upcoming_columns, breaking_changes });
+                Approval::Requested(PreparedDeploy { version, has_upcoming_inputs, breaking_changes });
         }
         true
     }

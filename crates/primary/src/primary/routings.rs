@@ -37,7 +37,7 @@ impl<Caller> Primary<Caller> {
             store: self.node.replica.get_store(),
             position: self.get_deploy_position(),
         };
-        let mut schema = Schema { upcoming_columns: Default::default(), ..Schema::clone(application.get_schema()) };
+        let mut schema = Schema { upcoming_inputs: Default::default(), ..Schema::clone(application.get_schema()) };
         // `application` may belong to a deploy that is concurrent with the request.
         let requested_version = self.get_active().requested_cluster_version;
         if application.check_cluster_version(requested_version).is_ok() {

@@ -114,7 +114,6 @@ fn deliver_in_time_after_a_rewind_to_shortly_after_an_import() {
 }
 
 #[test]
-#[should_panic(expected = "T2402: a deploy switches before the engines have loaded a further input")]
 fn load_a_further_input_before_its_deploy() {
     let [control_count, load_count] = ["estimate", "estimate, (SELECT max(id) FROM notes)"].map(|expression| {
         let simulation =
@@ -184,7 +183,12 @@ fn start_load_of_further_column(limit_engine: impl FnOnce(&mut Simulation, usize
     simulation.run_for(10 * SECOND);
     let engine = simulation.cluster.list_nodes(Role::Engine).start;
     limit_engine(&mut simulation, engine);
-    simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        // The board reads the column from the stream, and this query from the whole table.
+        let mut source = Variant::ALL_CHANGES.create_source(1);
+        source.queries_sql += "\n-- name: highest_estimate\nSELECT max(estimate) FROM issues;";
+        Request::Deploy { source, allowed_drops: Vec::new(), allow_breaking: true }
+    });
     (simulation, client)
 }
 

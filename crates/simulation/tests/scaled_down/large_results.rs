@@ -55,6 +55,29 @@ fn deliver_in_time_while_another_tab_opens_the_same_large_view() {
 }
 
 #[test]
+#[should_panic(expected = "T2601: the deltas of a view wait for the answer to another tab's resume")]
+fn deliver_in_time_while_another_tab_resumes_the_same_large_view() {
+    let simulation = &mut start_with_large_results();
+    let client = Client::open_view(simulation, LARGE_VIEW);
+    simulation.run_for(10 * SECOND);
+    let tokens = client.take_tokens(simulation);
+    (0..5).for_each(|index| replace_large_row(simulation, 2 + index));
+    simulation.run_for(10 * SECOND);
+    client.take_results(simulation);
+    let resuming_client = Client::resume_view(simulation, LARGE_VIEW, &tokens);
+    simulation.run_for(SECOND / 2);
+    insert_issues(simulation, [1000], 0);
+    simulation.run_for(2 * SECOND);
+    let updates = client.take_results(simulation);
+    assert_eq!(resuming_client.wait_for_answer(simulation).reset_count, 0);
+    assert!(!updates.is_empty(), "T2601: the deltas of a view wait for the answer to another tab's resume");
+}
+
+fn replace_large_row(simulation: &mut Simulation, id: i64) {
+    commit_operations(simulation, [Operation::create_delete(Table::Issues, -id), create_issue(100 + id, 0, MEGABYTE)]);
+}
+
+#[test]
 fn answer_a_large_view_whose_deltas_exceed_the_link() {
     let simulation = &mut start_with_large_results();
     let client = Client::open_view(simulation, SMALL_VIEW);

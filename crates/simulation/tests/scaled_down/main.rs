@@ -4,6 +4,7 @@
 mod client;
 mod engine_faults;
 mod filter_shapes;
+mod further_inputs;
 mod heap;
 mod large_inputs;
 mod large_results;
