@@ -435,7 +435,7 @@ fn extract_compiler_input(schema: &Schema) -> Schema {
         proven_loss: None,
         waiting_streams: Vec::new(),
         waiting_queries: BTreeMap::new(),
-        upcoming_columns: BTreeMap::new(),
+        upcoming_inputs: Vec::new(),
         ..schema.clone()
     }
 }

@@ -1005,7 +1005,15 @@ fn compile_no_query_for_a_deploy_that_only_changes_waits() {
     let mut schema = Schema::clone(known.get_schema());
     schema.tables[0].wait_reason = Some("it is being copied".to_owned());
     schema.waiting_queries.insert("issue".to_owned(), "a policy may have changed".to_owned());
-    schema.upcoming_columns.insert(schema.tables[0].id, [0].into());
+    let (table, columns) = (schema.tables[0].id, [0].into());
+    let input = livejoin_data::UpcomingInput {
+        table,
+        is_partitioned: false,
+        is_confined: false,
+        view_partition: None,
+        columns,
+    };
+    schema.upcoming_inputs.push(input);
     schema.upstream_forks.insert(2, 100);
     schema.complete_position = 200;
     let waiting = known.replace_schema(schema.clone());
