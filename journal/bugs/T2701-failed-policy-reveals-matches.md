@@ -8,7 +8,8 @@ matched, and was empty otherwise, so the user read that row one character at a t
 **Cause.** A row whose policy fails is [undecided](../errors-as-values.md), and the query's own conditions could still exclude it.
 
 **Fix.** From cluster version 13 on, a plan has a *policy check*: the parts of its policies that depend only on claims and uncorrelated subqueries, and that can fail. It runs once per view,
-and its error precedes all others, since the choice of the message would reveal matches too.
+and its error precedes all others, since the choice of the message would reveal matches too. With a subscriber role, a view or a set function that reads as its owner and
+has a condition on a claim gets such a check too.
 
 | Option | Why not |
 | --- | --- |
@@ -17,8 +18,8 @@ and its error precedes all others, since the choice of the message would reveal 
 | Evaluate each uncorrelated subquery again | The main plan can confine one to the view's partition, and the copy would replicate its table. The check evaluates only those that rows can fail, or that decide whether a failure matters |
 
 **Still open.** The check covers no failure that depends on a stored value of the restricted row, or of a correlated subquery, as in `team_id IN (SELECT value::int FROM settings ...)`. Only the rows that the query
-selects are read, and a subquery that predicts the failure for all others [took 20 s instead of 0.04 s](N981-failure-test-scans-the-inner-table.md). It does not cover the conditions of
-views and functions either. The expected failure is `fail_for_all_parameters_if_a_policy_fails_on_a_row_of_a_correlated_subquery`.
+selects are read, and a subquery that predicts the failure for all others [took 20 s instead of 0.04 s](N981-failure-test-scans-the-inner-table.md). One that reads only the user's own rows would
+be cheap, but would replicate a table of memberships that the query confines, for any policy that casts one of its columns. The expected failure is `fail_for_all_parameters_if_a_policy_fails_on_a_row_of_a_correlated_subquery`.
 
 **Test.** `failed_policies.rs` in `dataflow`.
 

@@ -132,7 +132,7 @@ impl<'a> Explainer<'a> {
         let plan = &self.query.plan;
         let order = format_clause("order by", plan.order.as_ref().map(|order| self.format_order(order)));
         let mut lines = self.format_tree(format!("Output {}{order}", self.format_variables(&plan.output)), &plan.root);
-        lines.extend(plan.policy_check.iter().flat_map(|root| self.format_tree("PolicyCheck".to_owned(), root)));
+        lines.extend(plan.policy_checks.iter().flat_map(|root| self.format_tree("PolicyCheck".to_owned(), root)));
         lines
     }
 

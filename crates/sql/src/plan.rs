@@ -41,8 +41,8 @@ pub struct VariableInfo {
 pub struct Plan {
     /// Its `bindings` are a subset of `parameters`.
     pub root: Node,
-    /// Has no decided row. An undecided one means that a policy fails for the view's claims, and fails the view.
-    pub policy_check: Option<Node>,
+    /// These have no decided row. An undecided one means that a policy fails for the view's claims, and fails the view.
+    pub policy_checks: Vec<Node>,
     /// Indexed by [`Variable::get_index`].
     pub variables: Vec<VariableInfo>,
     /// One per value of the encoded parameter row, in order.
@@ -267,13 +267,13 @@ impl Plan {
         self.iter_roots().flat_map(Node::list_scans).collect()
     }
 
-    /// Returns `root`, and then `policy_check`.
+    /// Returns `root`, and then `policy_checks`.
     pub fn iter_roots(&self) -> impl Iterator<Item = &Node> {
-        [&self.root].into_iter().chain(&self.policy_check)
+        [&self.root].into_iter().chain(&self.policy_checks)
     }
 
     pub(crate) fn iter_roots_mut(&mut self) -> impl Iterator<Item = &mut Node> {
-        [&mut self.root].into_iter().chain(&mut self.policy_check)
+        [&mut self.root].into_iter().chain(&mut self.policy_checks)
     }
 }
 

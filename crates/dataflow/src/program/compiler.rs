@@ -181,7 +181,7 @@ impl<'a> Compiler<'a> {
         }
         let root = self.compile_node(&plan.root, scope);
         let mut root = self.raise_errors(root);
-        if let Some(node) = &plan.policy_check {
+        for node in &plan.policy_checks {
             let check = self.compile_node(node, scope);
             let operator = RaisePolicyError(check.row_errors.clone());
             root.producers.extend(self.add_operator(check, operator).producers);

@@ -14,6 +14,8 @@ const QUERIES: &[&str] = &[
     "SELECT c.id FROM comments c WHERE team_id = :team
      AND NOT EXISTS (SELECT FROM issues WHERE id = issue_id AND team_id = :team AND title LIKE :value)",
     "SELECT id FROM issues WHERE team_id = :team AND CASE WHEN title LIKE :value THEN 1 / (id - id) = 1 END",
+    "SELECT id FROM own_issues WHERE team_id = :team AND title ILIKE :value",
+    "SELECT id FROM list_issues() WHERE team_id = :team AND title ILIKE :value",
 ];
 
 /// The last one matches nothing.
@@ -28,7 +30,12 @@ fn create_fixture(policy: &str, query: &str) -> Fixture {
             "{SCHEMA} GRANT SELECT ON users, issues, comments TO member; ALTER TABLE issues ENABLE ROW LEVEL SECURITY;
             CREATE FUNCTION is_member(team bigint) RETURNS boolean LANGUAGE sql STABLE
                 AS $$SELECT count(*) > 0 FROM users WHERE team_id = team AND id = current_setting('app.user')::bigint$$;
-            CREATE POLICY visible ON issues USING ({policy})"
+            CREATE POLICY visible ON issues USING ({policy});
+            CREATE VIEW own_issues WITH (security_barrier) AS
+                SELECT *, current_setting('app.user')::uuid AS unread FROM issues WHERE {policy};
+            CREATE FUNCTION list_issues() RETURNS SETOF issues LANGUAGE sql STABLE SECURITY DEFINER
+                AS $$SELECT * FROM issues WHERE {policy}$$;
+            GRANT SELECT ON own_issues TO member"
         ),
         queries_sql: format!("-- name: main\n{query}"),
         config_toml: Some(
@@ -82,6 +89,9 @@ fn fail_for_all_parameters_if_a_policy_fails_for_the_subscriber() {
         ("CASE WHEN priority > 0 THEN assignee_id = coalesce(NULL, $user::bigint) END", "text", "1"),
         ("$user <> 'guest' AND (priority < 0 OR assignee_id = $user::bigint)", "text", "guest"),
         ("is_member(team_id)", "text", "1"),
+        ("priority < 0 OR assignee_id IN (SELECT $user::bigint FROM users)", "text", "1"),
+        ("assignee_id IN (SELECT $user::bigint UNION ALL SELECT manager_id FROM users WHERE id = 1)", "text", "1"),
+        ("assignee_id = (SELECT $user::bigint FROM comments WHERE id = issues.id)", "text", "1"),
     ] {
         for query in QUERIES {
             let error = find_common_error(policy, query, failing_user);
@@ -103,7 +113,10 @@ fn skip_a_failure_that_the_claims_make_irrelevant() {
             "double",
         ),
     ] {
-        assert_eq!(find_common_error(policy, QUERIES[0], user), Ok(None), "{policy}");
+        // The division fails for each visible row.
+        for query in QUERIES.iter().filter(|query| !query.contains("1 /")) {
+            assert_eq!(find_common_error(policy, query, user), Ok(None), "{policy}\n{query}");
+        }
     }
 }
 
@@ -123,8 +136,8 @@ fn fail_an_empty_view_at_the_commit_that_makes_its_policy_fail() {
 #[test]
 fn read_no_further_table_for_a_policy_that_fails_only_on_a_claim() {
     let fixture = create_fixture("team_id = (SELECT team_id FROM users WHERE id = $user::bigint)", QUERIES[0]);
-    let check = fixture.application.get_query("main").unwrap().plan.policy_check.as_ref().unwrap();
-    assert!(check.list_scans().is_empty());
+    let checks = &fixture.application.get_query("main").unwrap().plan.policy_checks;
+    assert!(matches!(&checks[..], [check] if check.list_scans().is_empty()));
 }
 
 #[test]

@@ -30,10 +30,10 @@ pub fn evaluate_plan(plan: &Plan, parameters: &[u8], snapshot: &Snapshot) -> Res
     let bindings = plan.parameters.iter().copied().zip(Row::new(parameters).iter().map(Value::new)).collect();
     let evaluator = Evaluator { plan, snapshot };
     check_view_bounds(&plan.root, &bindings)?;
-    if let Some(check) = &plan.policy_check
-        && !evaluator.evaluate_node(check, &bindings)?.is_empty()
-    {
-        return Err(Failure);
+    for check in &plan.policy_checks {
+        if !evaluator.evaluate_node(check, &bindings)?.is_empty() {
+            return Err(Failure);
+        }
     }
     let order = plan.order.as_deref().unwrap_or_default();
     let mut rows = evaluator.evaluate_node(&plan.root, &bindings)?;

@@ -148,6 +148,9 @@ impl<'a> Binder<'a> {
             let tokens = binder.register_definition(tokenize_definition(query)?, *later_addition_count);
             binder.parse_definition(&tokens, |parser| parser.parse_query(), bind)
         })?;
+        if owner.is_some() {
+            self.record_owner_block(&query.block);
+        }
         let mut from = BoundFrom::from(query);
         for (column, name) in from.namespace.columns.iter_mut().zip(column_names) {
             column.name.clone_from(name);
@@ -162,6 +165,16 @@ impl<'a> Binder<'a> {
         self.apply_restriction(name, &mut from)?;
         self.hide_view_columns(view, &mut from, location)?;
         Ok(from)
+    }
+
+    /// `block` is a view or a function that reads as its owner. Its conditions on claims hide rows as a policy does.
+    pub(super) fn record_owner_block(&mut self, block: &Block) {
+        if self.schema.cluster_version >= POLICY_CHECK_VERSION
+            && self.inlining.context.current_role.is_some()
+            && block.list_free_variables().into_iter().any(|variable| self.variables.is_claim(variable))
+        {
+            self.inlining.policy_blocks.push(block.clone());
+        }
     }
 
     /// Applies the policies and privileges of the reading role to `from`, which has all rows of `relation`.

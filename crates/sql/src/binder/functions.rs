@@ -188,6 +188,9 @@ impl<'a> Binder<'a> {
             let (name, count) = (&function.name.key, from.namespace.columns.len());
             bail!(location, "function {name} selects {count} columns, but declares {}", declared_columns.len());
         }
+        if function.owner.is_some() {
+            self.record_owner_block(&from.block);
+        }
         block.append(std::mem::take(&mut from.block));
         if function.is_strict {
             block.add_predicate(Scalar::new_not(call.arguments.build_null_test()));

@@ -76,7 +76,8 @@ pub(crate) struct BoundStatement {
     pub cluster_version: u8,
     pub variables: Variables,
     pub block: Block,
-    /// A copy of each table of `block` with the conditions of its policies, except for the tables that a policy reads.
+    /// A copy of each table of `block` with the conditions of its policies, and of each view or function that restricts its
+    /// owner's rows by a claim. Omits those that a policy reads.
     pub policy_blocks: Vec<Block>,
     pub columns: Vec<(String, Variable)>,
     pub order: Option<Vec<SortKey>>,

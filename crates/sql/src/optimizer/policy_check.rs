@@ -2,7 +2,8 @@
 //!
 //! A row whose policy fails is undecided, and the query's own conditions can still exclude it. So a subscriber with an invalid
 //! claim, or with two rows in a scalar subquery, could learn from the view's status which hidden rows match a parameter. The
-//! *policy check* fails such a view for all parameters, and reads no row of the restricted table.
+//! *policy check* fails such a view for all parameters, and reads no row of the restricted table. The same holds for a
+//! view or a function that reads as its owner.
 //!
 //! A value is *fixed* if it depends only on claims and on uncorrelated subqueries. A *test* is an expression over fixed values
 //! that is false or fails. It skips what a fixed operand of `AND`, `OR`, `CASE` or `COALESCE` makes irrelevant.
@@ -19,17 +20,27 @@ use crate::scalar::ScalarExt;
 /// `None` if nothing can fail.
 type Test = Option<Scalar>;
 
-/// Returns a block whose only possible row is an undecided one, or `None` if no fixed value of `policies` can fail. Each of
-/// `policies` is a table with the conditions of its policies.
-pub(super) fn build_policy_check(schema: &Schema, variables: &Variables, policies: &[Block]) -> Option<Block> {
+/// Returns the distinct checks of `policy_blocks`, which are those of a `BoundStatement`.
+pub(super) fn build_policy_checks(schema: &Schema, variables: &Variables, policy_blocks: &[Block]) -> Vec<Block> {
+    let mut checks = Vec::new();
+    for check in policy_blocks.iter().filter_map(|block| build_policy_check(schema, variables, block)) {
+        if !checks.contains(&check) {
+            checks.push(check);
+        }
+    }
+    checks
+}
+
+/// Returns a block whose only possible row is an undecided one, or `None` if no fixed value of a condition of `block` can fail.
+fn build_policy_check(schema: &Schema, variables: &Variables, block: &Block) -> Option<Block> {
     let mut builder = CheckBuilder {
         schema,
         variables,
-        fixed_variables: variables.list_parameters(),
+        fixed_variables: variables.list_parameters().into_iter().filter(|it| variables.is_claim(*it)).collect(),
         fixed_items: Vec::new(),
-        subquery_tests: BTreeMap::new(),
+        column_tests: BTreeMap::new(),
     };
-    let test = combine_tests(policies.iter().map(|block| builder.build_block_test(block, true)))?;
+    let test = builder.build_block_test(block, true)?;
     let (mut required, mut items) = (test.list_variables(), Vec::new());
     for item in builder.fixed_items.into_iter().rev() {
         if !item.list_outputs().is_disjoint(&required) {
@@ -46,8 +57,8 @@ struct CheckBuilder<'a> {
     fixed_variables: VariableSet,
     /// Those that define `fixed_variables`. Each follows the items that it reads, and none contains another.
     fixed_items: Vec<&'a Item>,
-    /// By each column of a subquery. Its failure matters only where an expression reads that column.
-    subquery_tests: BTreeMap<Variable, Scalar>,
+    /// By each computed column, and each column of a subquery. Its failure matters only where an expression reads that column.
+    column_tests: BTreeMap<Variable, Scalar>,
 }
 
 impl<'a> CheckBuilder<'a> {
@@ -62,20 +73,30 @@ impl<'a> CheckBuilder<'a> {
             let inputs = item.list_inputs().into_iter();
             let mut tests = Vec::from_iter(inputs.map(|it| self.build_block_test(it, has_fixed_items && !is_fixed)));
             tests.extend(item.list_scalars().into_iter().map(|scalar| self.build_scalar_test(scalar)));
+            if let Item::UnionAll { branches, outputs } = item {
+                for (index, output) in outputs.iter().enumerate() {
+                    let branch_tests =
+                        branches.iter().map(|(_, columns)| self.column_tests.get(&columns[index]).cloned());
+                    self.column_tests.extend(combine_tests(branch_tests).map(|test| (*output, test)));
+                }
+            }
             let test = combine_tests(tests);
             if is_fixed {
                 self.fixed_variables.extend(item.list_outputs());
                 self.fixed_items.push(item);
             }
-            if !matches!(item, Item::Left { .. }) {
+            if !matches!(item, Item::Left { .. } | Item::Map(..)) {
                 item_tests.push(test);
                 continue;
             }
             // Otherwise the check would read the subquery's tables in vain, and perhaps in all partitions.
-            let is_evaluated = is_fixed && self.can_fail_on_rows(item);
+            let is_evaluated = is_fixed && matches!(item, Item::Left { .. }) && self.can_fail_on_rows(item);
             for column in item.list_outputs() {
-                let value_test = is_evaluated.then(|| build_value_test(self.variables.build_reference(column)));
-                self.subquery_tests.extend(value_test.or(test.clone()).map(|test| (column, test)));
+                let column_test = match is_evaluated {
+                    true => Some(build_value_test(self.variables.build_reference(column))),
+                    false => combine_tests([test.clone(), self.column_tests.remove(&column)]),
+                };
+                self.column_tests.extend(column_test.map(|test| (column, test)));
             }
         }
         self.build_connective_test(&block.predicates, false, combine_tests(item_tests))
@@ -105,7 +126,7 @@ impl<'a> CheckBuilder<'a> {
 
     fn build_scalar_test(&self, scalar: &Scalar) -> Test {
         let Some((function, operands)) = scalar.as_call() else {
-            return self.subquery_tests.get(&scalar.as_variable()?).cloned();
+            return self.column_tests.get(&scalar.as_variable()?).cloned();
         };
         match function {
             Function::And | Function::Or => self.build_connective_test(operands, *function == Function::Or, None),
