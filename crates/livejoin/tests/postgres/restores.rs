@@ -624,7 +624,7 @@ fn restore_no_revoked_access_during_the_reload_from_a_clone() {
     let run_query = |name: &str| {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
         let request = request.bearer_auth(create_token()).json(&json!({"query": name}));
-        block_on(async { request.send().await?.json::<Value>().await }).ok()
+        block_on(async { request.send().await?.json::<Value>().await })
     };
     let copy = create_disk_copy(&database);
     database.execute("DELETE FROM members; INSERT INTO items VALUES (2, 1)");
@@ -638,12 +638,19 @@ fn restore_no_revoked_access_during_the_reload_from_a_clone() {
     writer.as_mut().unwrap().wait_for_blocked_source(&cluster);
     assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
     for name in ["guarded", "gated", "shared"] {
-        assert_eq!(run_query(name).and_then(|response| response.get("rows").cloned()), None, "{name}");
+        let result = run_query(name);
+        assert!(
+            result.as_ref().is_err_and(reqwest::Error::is_timeout),
+            "{name} did not wait for the reload: {result:?}"
+        );
     }
     assert_eq!(recorder.get_rows(), [["1"], ["2"]]);
     writer.unwrap().commit();
     cluster.wait_until("the query is forbidden", || {
-        run_query("guarded").is_some_and(|response| response["error"]["code"] == "forbidden")
+        run_query("guarded").is_ok_and(|response| response["error"]["code"] == "forbidden")
     });
+    for name in ["gated", "shared"] {
+        assert_eq!(cluster.wait_for("the query is answered", || run_query(name).ok())["rows"], json!([]), "{name}");
+    }
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
 }
