@@ -37,6 +37,8 @@ export class VersionWaiters {
   #connectionVersion: Version | undefined;
   /** The version of the last `sync` that asked for an update, until it is answered. */
   #requestedVersion: Version | undefined;
+  /** The version of the last `sync` that only asked for a refusal, since the connection's last version. */
+  #checkedVersion: Version | undefined;
   #probe: Probe | undefined;
   /** The gaps that the current connection has announced. */
   #gaps: readonly PositionGap[] = [];
@@ -67,6 +69,7 @@ export class VersionWaiters {
     // The rewind may have happened between the probe's two requests.
     if (version[0] !== this.#connectionVersion?.[0]) this.#probe = undefined;
     if (this.#requestedVersion && hasReached(version, this.#requestedVersion)) this.#requestedVersion = undefined;
+    this.#checkedVersion = undefined;
     this.#connectionVersion = version;
   }
 
@@ -88,8 +91,11 @@ export class VersionWaiters {
       else unconfirmedVersions.push(version);
     }
     if (!canRequest) return [];
-    const awaitedVersions = unreachedVersions.length > 0 ? unreachedVersions : unconfirmedVersions;
-    const versions = [...this.#requestUpdate(awaitedVersions), ...this.#startProbe(unprovenVersions)];
+    const versions = [
+      ...this.#requestUpdate(unreachedVersions),
+      ...this.#requestCheck(unconfirmedVersions),
+      ...this.#startProbe(unprovenVersions),
+    ];
     return versions.map((version) => ({ type: "sync", version }));
   }
 
@@ -118,7 +124,7 @@ export class VersionWaiters {
 
   /** Makes `advanceWaiters` start over, for a new connection. */
   forgetRequests(): void {
-    this.#connectionVersion = this.#requestedVersion = this.#probe = undefined;
+    this.#connectionVersion = this.#requestedVersion = this.#checkedVersion = this.#probe = undefined;
     this.#gaps = [];
   }
 
@@ -138,6 +144,14 @@ export class VersionWaiters {
     const [version] = versions.sort(compareVersions);
     if (!version || (this.#requestedVersion && hasReached(version, this.#requestedVersion))) return [];
     this.#requestedVersion = version;
+    return [version];
+  }
+
+  /** Asks for the highest of `versions`. If the gateway does not refuse it, it would not refuse the others. */
+  #requestCheck(versions: Version[]): Version[] {
+    const version = versions.sort(compareVersions).at(-1);
+    if (!version || version === this.#checkedVersion) return [];
+    this.#checkedVersion = version;
     return [version];
   }
 

@@ -65,6 +65,25 @@ test.each([
   expect(await outcome).toBe("resolved");
 });
 
+test("a stale connection rejects each discarded commit above a kept one", async () => {
+  const { client, socket } = await createLiveClient();
+  socket.emitMessage({ type: "stale", cause: "query", message: "" });
+  const [, ...outcomes] = [8, 9, 10].map((position) => waitForOutcome(client, [1, position]));
+  await answerSyncs(socket, 8);
+  expect(await Promise.all(outcomes)).toEqual(["rewound", "rewound"]);
+});
+
+test("a wait on a stale connection does not keep a later one from asking for its version", async () => {
+  const { client, socket } = await createLiveClient();
+  socket.emitMessage({ type: "stale", cause: "query", message: "" });
+  const outcome = waitForOutcome(client, [1, 10]);
+  await answerSyncs(socket, 10);
+  socket.emitMessage({ type: "current" });
+  expect(await outcome).toBe("resolved");
+  void waitForOutcome(client, [1, 11]);
+  expect(await takeSyncVersions(socket)).toEqual([[1, 11]]);
+});
+
 test("a commit that only the second of two rewinds discards is not confirmed", async () => {
   const { client, socket } = await createLiveClient();
   const outcome = waitForOutcome(client, [1, 12]);
