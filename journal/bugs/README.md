@@ -80,7 +80,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | H17 | fixed | [a voter with a full buffer of parts never rejoined](H17-full-part-buffer.md) |
 | H18 | fixed | [two corrupt blocks and a replaced disk stopped all commits](H18-two-corrupt-streams.md) |
 | H19 | fixed | [equal disks filled together and stopped the log for good](H19-full-disks.md) |
-| H20 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
+| H20, T802 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
 | H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
 | H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
 | H23 | fixed | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
@@ -448,7 +448,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | E5 | fixed | [casts and parameters ignored `array_nulls = off`](E5-array-nulls.md) |
 | E8 | fixed | [three equivalences rested on samples](E8-sampled-equivalence.md) |
 | E6 | fixed | [an ordered sum of floats differed from PostgreSQL's](E6-ordered-float-sum.md) |
-| E11 | fixed | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
+| E11 | **partly fixed** | [a query without a claim or guard read a table whose policies it was to replace](E11-unrestricted-query-of-replaced-policies.md) |
 | N960 | fixed | [the check for sentinel values refused correct guards](N960-sentinel-check-refuses-correct-guards.md) |
 | N970 | fixed | [after a deploy that reads a further column, every catalog read makes its table wait](N970-false-wait-after-a-copy.md) |
 | N971 | fixed | [one hidden name copies its table at every advance of another slot](N971-lagging-slot-repeats-copies.md) |

@@ -11,7 +11,8 @@ Their plans also had a fixed share of each poll, which lengthened the polls of a
 **Fix.** A [standby partition](../standby-partitions.md) gets only what served records leave of a poll, and becomes passive after 10 s without time.
 
 **Remaining.** Two engines still [hold a lower commit rate](../standby-partitions.md#the-highest-commit-rate) than `0a24ba4`, also with their standbys stopped. That is CPU time per commit, which no
-deterministic test can show: the simulation charges a fixed time per row. So it has no expected failure.
+deterministic test can show: the simulation charges a fixed time per row. So it has no expected failure. In the simulation, two engines hold 810 rows per second and miss the limit at 820, with and without standbys.
+The comparison with `0a24ba4` has not run since the work on speed.
 
 **Cost.** A promotion first indexes 1 to 2 s of its partition's changes. Standbys in a partition that the engine also serves cost as much as before.
 
