@@ -90,6 +90,9 @@ With faults that chose their servers independently, 300 seeds found seven of the
 | Commit on only some shards | The writer was cut off from at most two servers, so one copy remained. | It is cut off from up to all replicas of one shard. |
 | Vote with a lost disk | A disk is lost only while all servers are ready, when the third voter rarely lags. | The third voter is cut off for 150 ms, and the second one pauses. |
 
+The first run of the whole script found 28 of 29 bugs. `commit-on-some-shards` passed 1,000 seeds, since the leader now checks the holders of each shard too, and so masked the writer's bug.
+Its patch now plants both, and seed 117 detects it. The script had run 300 seeds for every bug, about 10 minutes of CPU time each, and now stops at the first that fails.
+
 ## False alarms
 
 - Seed 21756 reported a missing reset. After a restore, a lost deploy and a new record ended at one version with the same result,
