@@ -677,6 +677,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |
 | T2203 | fixed | [an engine without room for a view computed it again every second](T2203-refused-standby-without-a-backoff.md) |
 | T2601 | **open** | [a large answer to a resume stalls the tabs that have the view](T2601-large-resume-stalls-live-tabs.md) |
+| T2603 | fixed | [a resume from before a further column loaded its whole input](T2603-resume-across-a-further-column.md) |
 | T2501 | fixed | [a hedged first result stalled the tabs that had the view](T2501-hedge-stalls-live-tabs.md) |
 | T2502 | fixed | [after a rewind, a resent rejection committed after its successor](T2502-stream-continues-after-a-lost-rejection.md) |
 | T2602 | fixed | [a rewind kept a pipeline open whose rejection had been replayed](T2602-replayed-rejection-is-not-tracked.md) |

@@ -16,7 +16,8 @@ The inputs that the store sorted also counted as loading, so an engine without v
 
 **Results.** The finder's script, with 2M rows, in a debug build on a shared machine, once each: the slowest delivery was 0.01 to 0.02 s with the simulated primary and 0.36 to 0.46 s with PostgreSQL, for both cases.
 
-**What remains.** A further index is built only after the switch: 3 to 5 s for 2M rows in one input.
+**What remains.** A further index is built only after the switch: 3 to 5 s for 2M rows in one input, whether or not that input is new. An engine would have to compile
+the pending queries to know their indexes, and the store would have to report its builds. The expected failure is `build_a_further_index_before_its_deploy`.
 
 **Cost.** The deploy takes as long as the load. A source builds the routings of a further table only after the switch, so engines first load that table whole, as before.
 

@@ -15,4 +15,7 @@ Each row is the same work, so the effect needs long polls. Real rows take far le
 
 **Cause,** from the code. The engine that works on the fetches lags, and the other one is idle. `move_to_route` moves each view without an answer to the healthier one, which discards its work, and the roles swap.
 
+**A failed fix.** A view without an answer could leave a lagging engine only twice. The test then still counted 12 moves per view in 20 s, probably from engines that count as stalled, which a view must be able to leave.
+It was not kept.
+
 **Test.** The expected failure `move_each_view_at_most_4_times_after_a_restart_of_both_engines` in `crates/simulation`.

@@ -237,7 +237,7 @@ impl EngineReplica {
                     let ReplacementState::AwaitingPlans { base, .. } = std::mem::replace(state, next_state) else {
                         unreachable!("matched above")
                     };
-                    bases.apply_replacement(dataflow, input, base);
+                    bases.apply_replacement(dataflow, input, base, now);
                 }
             }
             ReplacementState::Finishing(base) => match dataflow.try_finish_widening(input, base.last_change_position) {

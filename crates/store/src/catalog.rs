@@ -12,6 +12,7 @@ use crate::StoreConfig;
 use crate::layer::Layers;
 use crate::layout::{Layout, RowFormat};
 use crate::manifest::{InputRecord, Record, RecordBuffer};
+use crate::replaced_bases::{ReplacedBases, ReplacedInput};
 
 /// A base holds the rows of every position from `last_change_position` through `version`, in the history of `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,7 @@ pub(crate) struct Catalog {
     expirations: BTreeSet<(Instant, InputId)>,
     /// Of the last start or merge. The manifest counts the retention of old bases from it.
     change_time: Option<Instant>,
+    pub replaced_bases: ReplacedBases,
     pub records: RecordBuffer,
 }
 
@@ -140,7 +142,14 @@ impl Catalog {
         Some(version)
     }
 
+    /// Returns all bases of an adopted input with rows, which a replacement with the rows from `end_position` on supersedes.
+    pub fn copy_bases(&self, input: InputId, end_position: u64, expires_at: Instant) -> Option<ReplacedInput> {
+        let bases = self.iter_bases(input)?.1.cloned().collect();
+        Some(ReplacedInput { layout: self.find_layout(input)?.clone(), bases, end_position, expires_at })
+    }
+
     pub fn remove_input(&mut self, input: InputId) {
+        self.replaced_bases.remove_input(input);
         if self.inputs.remove(&input).is_some() || self.empty_inputs.remove(&input).is_some() {
             self.records.push_record(&Record::Remove(input));
         }
@@ -253,11 +262,17 @@ impl Catalog {
     }
 
     pub fn get_next_expiration(&self) -> Option<Instant> {
-        self.expirations.first().map(|(time, _)| *time)
+        self.expirations
+            .first()
+            .map(|(time, _)| *time)
+            .into_iter()
+            .chain(self.replaced_bases.get_next_expiration())
+            .min()
     }
 
     /// Drops the old bases that expire by `time`.
     pub fn expire_old_bases(&mut self, time: Instant) {
+        self.replaced_bases.expire_inputs(time);
         while let Some(&(_, input)) = self.expirations.first().filter(|(expires_at, _)| *expires_at <= time) {
             self.expirations.pop_first();
             let Some(entry) = self.inputs.get_mut(&input) else { continue };
@@ -272,6 +287,7 @@ impl Catalog {
     }
 
     pub fn drop_old_bases(&mut self, input: InputId) {
+        self.replaced_bases.remove_input(input);
         if let Some(entry) = self.inputs.get_mut(&input) {
             entry.old_bases = Vec::new();
             self.record_input(input);

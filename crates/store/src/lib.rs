@@ -39,6 +39,7 @@ mod merge_queue;
 mod merged_cursor;
 mod metrics;
 mod read;
+mod replaced_bases;
 mod row_locator;
 mod run;
 mod store;

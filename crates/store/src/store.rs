@@ -197,9 +197,12 @@ impl Store {
     }
 
     /// Removes `input`, and gives it the base of `replacement`.
-    pub fn apply_replacement(&mut self, input: InputId, replacement: ReplacementBase) {
+    pub fn apply_replacement(&mut self, input: InputId, replacement: ReplacementBase, now: Instant) {
         let ReplacementBase { load_id, layout, base } = replacement;
+        let expires_at = now + self.jobs.shared.config.retention;
+        let replaced = self.catalog.copy_bases(input, base.version.last_change_position, expires_at);
         self.remove(input);
+        replaced.into_iter().for_each(|replaced| self.catalog.replaced_bases.add_input(input, replaced));
         self.catalog.add_loaded_input(input, load_id, layout, base);
         self.merges.schedule_input(input, &self.catalog);
     }
@@ -288,8 +291,14 @@ impl Store {
         is_in_history: impl Fn(&BaseVersion) -> bool,
     ) -> Option<(BaseHandle, BaseVersion)> {
         let is_usable = |base: &BaseVersion| base.last_change_position <= version.position && is_in_history(base);
-        let base = self.catalog.find_base(input, columns, is_usable)?;
+        let base = self.catalog.find_base(input, columns, is_usable);
+        let base = base.or_else(|| self.catalog.replaced_bases.find_base(input, columns, is_usable))?;
         Some((BaseHandle::new(base.layers), base.version))
+    }
+
+    /// Returns the layout that `input` had before its last replacement, if only the bases from then can precede `position`.
+    pub fn find_replaced_layout(&self, input: InputId, position: u64) -> Option<&StoredLayout> {
+        self.catalog.replaced_bases.find_layout(input, position).map(|layout| &layout.source)
     }
 
     /// Returns `input` to the newest of its bases for which `find_version` has a result, and returns that. Like `remove`, it then

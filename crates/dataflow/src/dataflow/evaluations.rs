@@ -64,6 +64,14 @@ impl Dataflow {
         Ok(inputs.collect())
     }
 
+    /// Returns whether `layout` has all columns and indexes that an evaluation of `view` reads of `input`.
+    pub fn is_layout_sufficient(&mut self, view: PastView<'_>, input: InputId, layout: &StoredLayout) -> bool {
+        self.find_past_program(view).is_ok_and(|program| {
+            let mut definitions = program.inputs.iter().filter(|it| it.kind == InputKind::from_input(input));
+            definitions.all(|definition| layout.layout.contains(&definition.layout))
+        })
+    }
+
     /// Starts to compute the whole result of `view`. Steps do the work, which is one hydration plus the later updates of the
     /// keys that it reads from memory.
     pub fn start_evaluation(&mut self, view: PastView<'_>, tenant: &Tenant) -> Result<Evaluation, DataflowError> {

@@ -363,8 +363,14 @@ impl Bases {
     }
 
     /// Makes `replacement` the base of `input`, which must not be merging.
-    pub fn apply_replacement(&mut self, dataflow: &mut Dataflow, input: InputId, replacement: ReplacementBase) {
-        self.store.apply_replacement(input, replacement);
+    pub fn apply_replacement(
+        &mut self,
+        dataflow: &mut Dataflow,
+        input: InputId,
+        replacement: ReplacementBase,
+        now: Instant,
+    ) {
+        self.store.apply_replacement(input, replacement, now);
         self.pending_reads.remove(&input);
         dataflow.replace_base(input);
     }

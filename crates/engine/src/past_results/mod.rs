@@ -225,6 +225,11 @@ impl PastResults {
         for (input, layout) in missing_inputs {
             task.inputs.insert(input, None);
             let position = task.request.as_of.position;
+            // The bases from before a further column lack it, so a query that does not read it asks only for theirs.
+            let replaced_layout = context.store.as_ref().and_then(|store| store.find_replaced_layout(input, position));
+            let replaced_layout =
+                replaced_layout.filter(|it| context.dataflow.is_layout_sufficient(task.get_view(), input, it));
+            let layout = replaced_layout.cloned().unwrap_or(layout);
             let waiter = Waiter { position, source: create_past_source(schema, input, position), layout };
             self.histories.add_waiter(task.get_history_key(input), fetch, waiter);
         }

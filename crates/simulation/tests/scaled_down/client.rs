@@ -11,7 +11,7 @@ use livejoin_simulation::{
 use serde_json::{Value, json};
 
 /// The work and the operator state of `pairs` are quadratic in the issues of a team. A row of `padded` has `priority` bytes.
-const QUERIES_SQL: &str = "
+pub const QUERIES_SQL: &str = "
 -- name: issue_count
 SELECT count(*) FROM issues WHERE team_id = :team_id AND id <> :salt;
 -- name: comment_count

@@ -1,6 +1,9 @@
 //! Engines load the inputs that a deploy is the first to read before it takes effect.
 
+use std::time::Duration;
+
 use livejoin_cluster::Role;
+use livejoin_log::DiskLimits;
 use livejoin_primary::Request;
 use livejoin_protocol::timing::INPUT_LEASE;
 use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table, Upstream, Variant};
@@ -8,7 +11,7 @@ use livejoin_test_network::LinkLimits;
 use rayon::prelude::*;
 
 use crate::SECOND;
-use crate::client::{Client, UserView, commit_operations, create_issue};
+use crate::client::{Client, UserView, commit_operations, create_issue, restart_engine};
 
 const PARTITION_COUNT: u32 = 4;
 const CONFINED_COUNT: &str = "(SELECT count(*) FROM members WHERE team_id = :team_id)";
@@ -162,4 +165,31 @@ fn preload_many_small_streams_in_few_round_trips() {
     request_deploy(simulation, CONFINED_COUNT, "");
     simulation.run_for(5 * SECOND);
     assert_eq!(sum_status_field(simulation, "input_count"), input_count + 400);
+}
+
+/// Returns how long the first result waits after the switch of a deploy that selects `expression`, on a disk of 200 kB/s.
+fn measure_first_result(expression: &str) -> Duration {
+    let simulation = &mut start_cluster(create_config(Upstream::Primary));
+    commit_operations(simulation, (100..20_000).map(|id| create_issue(id, 0, 3)));
+    restart_engine(simulation, true);
+    request_deploy(simulation, expression, "");
+    simulation.run_for(20 * SECOND);
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    let limits = DiskLimits { bytes_per_second: 200_000, job_delay: Duration::ZERO };
+    simulation.cluster.hosts[engine].disk.set_limits(Some(limits));
+    simulation.cluster.config.approval_interval = Some(SECOND / 2);
+    simulation.run_for(SECOND);
+    Client::open_view(simulation, UserView { query: "changed", team_id: 0, user_id: 0 })
+        .wait_for_answer(simulation)
+        .delay
+}
+
+#[test]
+#[should_panic(expected = "T2402: a further index is built after the switch")]
+fn build_a_further_index_before_its_deploy() {
+    let [control_delay, delay] =
+        ["(SELECT priority FROM issues WHERE id = -2)", "(SELECT count(*) FROM issues WHERE priority = 7)"]
+            .map(measure_first_result);
+    assert!(control_delay <= SECOND, "{control_delay:?}");
+    assert!(delay <= SECOND, "T2402: a further index is built after the switch: {delay:?}");
 }

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::SECOND;
 use crate::client::{
-    Client, UserView, commit_operations, create_issue, deploy_queries, insert_issues, restart_engine,
+    Client, QUERIES_SQL, UserView, commit_operations, create_issue, deploy_queries, insert_issues, restart_engine,
     start_single_engine,
 };
 
@@ -168,6 +168,32 @@ fn load_no_input_for_a_rewind_to_before_a_further_column() {
     });
     assert_eq!(control_count, 0);
     assert_eq!(load_count, 0, "T2002: a rewind to before a further column loads its input again");
+}
+
+#[test]
+fn read_only_the_changes_for_a_resume_from_before_a_further_column() {
+    let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
+    insert_issues(simulation, 1..=5 * ROW_COUNT, 1);
+    restart_engine(simulation, true);
+    let view = UserView { query: "issue_count", team_id: 0, user_id: 0 };
+    let client = Client::open_view(simulation, view);
+    simulation.run_for(SECOND);
+    let tokens = client.take_tokens(simulation);
+    client.send_message(simulation, json!({"type": "unsubscribe", "ids": [0]}));
+    simulation.run_for(60 * SECOND);
+    insert_issues(simulation, [100_000], 0);
+    let mut source = Variant::default().create_source(1);
+    source.schema_sql += "ALTER TABLE issues ADD COLUMN estimate int;";
+    source.queries_sql +=
+        &format!("{QUERIES_SQL}\n-- name: added\nSELECT estimate FROM issues WHERE team_id = :team_id;");
+    let create_deploy = || Request::Deploy { source: source.clone(), allowed_drops: Vec::new(), allow_breaking: true };
+    simulation.writers.send_control_request(&mut simulation.cluster, create_deploy);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(count_stale_inputs(simulation), 0);
+    limit_engine_links(simulation, simulation.cluster.list_nodes(Role::Engine).start);
+    let answer = Client::resume_view(simulation, view, &tokens).wait_for_answer(simulation);
+    assert_eq!((answer.reset_count, simulation.cluster.engine_metrics.log_resumes.get()), (0, 1));
+    assert!(answer.delay <= DELIVERY_DELAY_MAX, "T2603: a resume loads the whole input: {:?}", answer.delay);
 }
 
 /// Returns a simulation whose engine has started to load a further column of many issues, with a client of an unchanged query.
