@@ -3,8 +3,8 @@
 //! A tab closes its connection once it has resumed elsewhere. So the unfinished moves measure how fast the other gateways and
 //! the engines take tabs, and a window of them sets the pace.
 //!
-//! Tabs go to the ready gateway with the fewest connections. In a rolling restart that is the one that has just restarted, so
-//! a tab moves about once, and not to a gateway whose turn is still to come.
+//! Among the ready gateways with the lowest `LagLevel`, tabs go to the one with the fewest connections. In a rolling restart that
+//! is the one that has just restarted, so a tab moves about once, and not to a gateway whose turn is still to come.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -24,13 +24,27 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway that has just become ready is reported within this time, by gossip and then by a poll.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Another gateway that is ready.
+pub(crate) struct ReadyPeer {
+    pub name: String,
+    pub connection_count: u64,
+    pub lag_level: u8,
+}
+
+/// Returns the connection counts of the `peers` with the lowest `lag_level`, by name.
+pub(crate) fn select_targets(mut peers: Vec<ReadyPeer>) -> BTreeMap<String, u64> {
+    let lowest_level = peers.iter().map(|peer| peer.lag_level).min();
+    peers.retain(|peer| Some(peer.lag_level) == lowest_level);
+    peers.into_iter().map(|peer| (peer.name, peer.connection_count)).collect()
+}
+
 pub(crate) struct Drain {
     /// The WebSockets that have not been asked to move.
     waiting_connections: Vec<ConnectionId>,
     /// Those that have, each with its deadline.
     moving_connections: VecDeque<(ConnectionId, Instant)>,
     step_connection_count: usize,
-    /// The connection counts of the other ready gateways, by name. `None` until they are first reported.
+    /// The result of `select_targets`. `None` until they are first reported.
     pub peer_loads: Option<BTreeMap<String, u64>>,
     /// Until then, no move starts without a target. `None` before the first tick.
     peer_deadline: Option<Instant>,
@@ -100,6 +114,19 @@ mod tests {
         let mut drain = create_drain(1000, &[("a", 120), ("b", 0)]);
         let targets = Vec::from_iter((0..5).flat_map(|_| drain.start_moves(Instant::now()).1));
         assert_eq!(targets, ["b", "b", "b", "a", "b"]);
+    }
+
+    #[test]
+    fn skip_a_lagging_peer_unless_all_peers_lag_as_much() {
+        for (lag_levels, expected_name) in [([0, 0], "b"), ([0, 1], "a"), ([2, 3], "a"), ([2, 2], "b"), ([3, 3], "b")] {
+            let peers =
+                [("a", 120), ("b", 0)].into_iter().zip(lag_levels).map(|((name, connection_count), lag_level)| {
+                    ReadyPeer { name: name.to_owned(), connection_count, lag_level }
+                });
+            let mut drain = create_drain(10, &[]);
+            drain.peer_loads = Some(select_targets(peers.collect()));
+            assert_eq!(drain.start_moves(Instant::now()).1.as_deref(), Some(expected_name), "{lag_levels:?}");
+        }
     }
 
     /// A gateway learns of a ready peer by gossip, and by a poll every 250 ms.

@@ -21,6 +21,7 @@ use crate::drain::Drain;
 use crate::engines::Engines;
 use crate::freshness::Freshness;
 use crate::isolation::Isolation;
+use crate::lag_level::{LagHistory, LagLevel};
 use crate::log_succession::{ConfiguredLog, LogSuccession};
 use crate::merge::{MergeCache, RecentMerges};
 use crate::rebalancing::{Rebalancing, Vacancy};
@@ -71,6 +72,7 @@ pub struct Gateway<Transport> {
     restarting_engines: RestartingEngines,
     next_tick_at: Instant,
     isolation: Isolation,
+    lag_history: LagHistory,
     staleness_report: StalenessReport,
     drain: Option<Drain>,
     rebalancing: Rebalancing,
@@ -123,6 +125,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             restarting_engines: RestartingEngines::default(),
             next_tick_at: now,
             isolation: Isolation::default(),
+            lag_history: LagHistory::default(),
             staleness_report: StalenessReport::default(),
             drain: None,
             rebalancing: Rebalancing::default(),
@@ -169,7 +172,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         self.drain.is_some()
     }
 
-    /// Reports the connection counts of the other ready gateways, by name. A drain waits for this if it has peers.
+    /// Reports the connection counts of the gateways that a drain may use, by name. A drain waits for this if it has peers.
     pub fn set_peer_loads(&mut self, loads: BTreeMap<String, u64>) {
         if let Some(drain) = &mut self.drain {
             drain.peer_loads = Some(loads);
@@ -178,7 +181,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     /// Reports which tabs the other gateways take back, by name.
     pub(crate) fn set_peer_vacancies(&mut self, vacancies: BTreeMap<String, Vacancy>) {
-        self.rebalancing.vacancies = vacancies;
+        self.rebalancing.set_vacancies(vacancies);
     }
 
     pub fn get_transport(&self) -> &Transport {
@@ -485,6 +488,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.check_connection_lags();
         }
         self.tick_count += 1;
+        self.lag_history.record_lag(&self.services);
         if self.context.is_some() {
             self.isolation.update_state(&self.services.engines, now);
         }
@@ -716,7 +720,9 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         let has_room = self.connections.len() < self.services.config.max_connections / 4 * 3
             && !self.is_memory_exhausted()
             && !self.services.engines.links.has_saturated_link();
-        status["takes_returning_tabs"] = json!(has_room);
+        let lag_level = self.lag_history.get_level(&self.services);
+        status["lag_level"] = json!(lag_level as u8);
+        status["takes_returning_tabs"] = json!(has_room && lag_level == LagLevel::Steady);
         status["crowded_partitions"] = self.services.directory.list_crowded_partitions().map(|it| it.0).collect();
         status["is_memory_exhausted"] = json!(self.is_memory_exhausted());
         status["request_bytes"] = json!(self.services.engines.subjects.count_request_bytes());

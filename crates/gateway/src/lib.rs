@@ -15,6 +15,7 @@ mod engines;
 mod freshness;
 mod gateway;
 mod isolation;
+mod lag_level;
 mod log_succession;
 mod merge;
 mod metrics;

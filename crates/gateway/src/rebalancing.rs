@@ -29,7 +29,7 @@ pub(crate) enum Vacancy {
 #[derive(Default)]
 pub(crate) struct Rebalancing {
     /// By the name of the gateway. One that has joined since the last report has few tabs.
-    pub vacancies: BTreeMap<String, Vacancy>,
+    vacancies: BTreeMap<String, Vacancy>,
     /// The rest of the pass, each with the name of its home.
     moves: Vec<(ConnectionId, String)>,
     move_interval: Duration,
@@ -38,6 +38,12 @@ pub(crate) struct Rebalancing {
 }
 
 impl Rebalancing {
+    /// Also cancels the remaining moves of the pass to a home that takes no more tabs.
+    pub fn set_vacancies(&mut self, vacancies: BTreeMap<String, Vacancy>) {
+        self.moves.retain(|(_, home_name)| !matches!(vacancies.get(home_name), Some(Vacancy::None)));
+        self.vacancies = vacancies;
+    }
+
     /// Ends the pass, and starts the next one after `PASS_INTERVAL`.
     pub fn postpone_moves(&mut self, now: Instant) {
         self.moves.clear();
@@ -100,6 +106,16 @@ mod tests {
         let counts = count_moves(1000, Vacancy::Except(Vec::new()));
         assert_eq!(counts.iter().sum::<usize>(), 500);
         assert!(counts.iter().all(|count| (16..=17).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn cancel_the_moves_to_a_home_that_stops_taking_tabs_during_a_pass() {
+        let (mut ids, now) = (SlotMap::<ConnectionId, ()>::default(), Instant::now());
+        let (mut rebalancing, end_time) = (Rebalancing::default(), now + PASS_INTERVAL);
+        rebalancing.start_pass(["a", "b"].into_iter().map(|name| (ids.insert(()), PartitionId(0), name)), 2, now);
+        rebalancing.set_vacancies([("a".to_owned(), Vacancy::None)].into());
+        let home_names = Vec::from_iter(std::iter::from_fn(|| rebalancing.take_due_move(end_time)).map(|it| it.1));
+        assert_eq!(home_names, ["b"]);
     }
 
     #[test]

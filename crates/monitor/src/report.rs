@@ -45,6 +45,11 @@ impl NodeReport {
         self.status.connection_count.filter(|_| self.is_ready && !self.is_draining)
     }
 
+    /// Returns how unreliably a gateway follows the upstream: 0 if it has not lagged recently, and at most 3.
+    pub fn get_lag_level(&self) -> u8 {
+        self.status.lag_level
+    }
+
     /// Returns the partitions whose tabs a gateway does not take back, or `None` if it takes none.
     pub fn get_crowded_partitions(&self) -> Option<&[u32]> {
         self.get_ready_connection_count()?;
@@ -97,6 +102,7 @@ pub(crate) struct RoleStatus {
     /// Whether a gateway takes back the tabs whose home it is, except those of `crowded_partitions`.
     pub takes_returning_tabs: bool,
     pub crowded_partitions: Vec<u32>,
+    pub lag_level: u8,
     pub view_count: Option<u64>,
     pub row_count: Option<u64>,
     pub queries: Vec<QueryStatus>,

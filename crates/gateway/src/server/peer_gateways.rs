@@ -9,6 +9,7 @@ use livejoin_runtime::{LocalHandle, Peers};
 
 use super::socket::SocketTransport;
 use crate::Gateway;
+use crate::drain::{ReadyPeer, select_targets};
 use crate::rebalancing::{PASS_INTERVAL, Vacancy};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,10 +43,11 @@ async fn watch_members(gateway: &LocalHandle<Gateway<SocketTransport>>, peers: &
         if gateway.inspect_node(Gateway::is_draining) {
             let fetch_load = async |GatewayMember { node, .. }: &GatewayMember| {
                 let report = peers.fetch_report(&node.address, REPORT_TIMEOUT).await?;
-                Some((node.name.clone(), report.get_ready_connection_count()?))
+                let connection_count = report.get_ready_connection_count()?;
+                Some(ReadyPeer { name: node.name.clone(), connection_count, lag_level: report.get_lag_level() })
             };
             let loads = join_all(members.iter().filter(|it| it.node.state == MemberState::Ready).map(fetch_load)).await;
-            gateway.call(|gateway, _| gateway.set_peer_loads(loads.into_iter().flatten().collect()));
+            gateway.call(|gateway, _| gateway.set_peer_loads(select_targets(loads.into_iter().flatten().collect())));
         }
         gateway.call(|gateway, environment| gateway.set_gateways(own_name, members, environment.get_time()));
         tokio::time::sleep(UPDATE_INTERVAL).await;
