@@ -10,6 +10,7 @@
 //! - The forks tell which versions of the lost log survive, so a client that waits for a lost commit is told so.
 //! - A gap precedes the application's record, so no version is reused even if the lost log had the same timeline.
 //! - The log has a new identity, so every resume token is answered by a reset.
+//! - The tables of a PostgreSQL source wait for its reload, since their rows may grant access that the database has revoked.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_data::{Change, ChangeReader};
+use livejoin_data::{Change, ChangeReader, Schema};
 use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::record::LogState;
@@ -207,6 +208,11 @@ impl Backup {
 
     /// The gap includes the positions of the rows, since their versions are never served.
     fn add_application(&mut self, writer: &mut LogWriter, environment: &dyn Environment, mut application: Application) {
+        if application.is_from_postgres() {
+            let mut schema = Schema::clone(application.get_schema());
+            schema.suspend_tables_for_reload();
+            application = application.replace_schema(schema);
+        }
         let gap = PositionGap::create_after(writer.get_version(), environment.get_unix_time_us());
         let state = &mut application.writer_state;
         state.position_gaps.add_gap(PositionGap { start_position: self.version.position.max(1), ..gap });

@@ -260,6 +260,11 @@ impl Schema {
         })
     }
 
+    /// Makes the queries of every table wait until a PostgreSQL source deploys its next snapshot.
+    pub fn suspend_tables_for_reload(&mut self) {
+        self.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being reloaded".to_owned()));
+    }
+
     pub fn get_routing(&self, id: TableId) -> Option<&Routing> {
         self.routings.iter().find(|routing| routing.id == id)
     }

@@ -232,6 +232,42 @@ fn refuse_a_postgres_source_on_an_interrupted_restore() {
 }
 
 #[test]
+fn serve_no_revoked_rows_from_a_restored_backup_of_postgres() {
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    database.connect().batch_execute(&format!("{SCHEMA} INSERT INTO notes VALUES (8, 1), (9, 1)")).unwrap();
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        fs::write(
+            cluster.get_path("queries.sql"),
+            "-- name: notes\nSELECT id FROM notes WHERE owner_id = 1 ORDER BY id;",
+        )
+        .unwrap();
+        let mut source = spawn_source(&cluster, &database);
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        let wait_for_rows = async |cluster: &Cluster, expected_rows: Value| {
+            let has_rows = async || run_query(cluster, json!({"query": "notes"})).await["rows"] == expected_rows;
+            wait_until("the query has the rows of the database", has_rows).await;
+        };
+        wait_for_rows(&cluster, json!([[8], [9]])).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        let revoke_access = || database.connect().batch_execute("UPDATE notes SET owner_id = 2 WHERE id = 9").unwrap();
+        std::thread::scope(|scope| _ = scope.spawn(revoke_access));
+        wait_for_rows(&cluster, json!([[8]])).await;
+
+        source.kill().await.unwrap();
+        for name in ["engine-0", "gateway-0"] {
+            cluster.stop_node(name, Signal::KILL).await;
+        }
+        cluster.replace_log().await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        assert_subscription_waits(&cluster, "notes", "it is being reloaded").await;
+        let _source = spawn_source(&cluster, &database);
+        wait_for_rows(&cluster, json!([[8]])).await;
+    });
+}
+
+#[test]
 fn restore_a_released_backup_from_a_pipe() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;

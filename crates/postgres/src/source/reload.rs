@@ -75,7 +75,7 @@ impl Ingest<'_> {
         // continued by logical replication, and any row may be one that grants access.
         let is_rewound = position < head.position;
         if is_rewound {
-            schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being reloaded".to_owned()));
+            schema.suspend_tables_for_reload();
         }
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
