@@ -17,7 +17,7 @@ present one sends in 1 s, or completes all the work while the present one still 
 
 - **The rate is the mean since the transfer began.** A repeat at four times that rate costs at most a quarter of the time so far, so a short stall does not discard a long load.
 - **Time in which the reader is the cause does not count:** it has paused its loads, or has unread input.
-- **Each move quadruples a load's timeout.** A load whose first rows are fast on every server would otherwise never end.
+- **Each move quadruples a load's timeout,** and [doubles a backlog's](bugs/T3303-backlog-moves-without-backoff.md). A load whose first rows are fast on every server would otherwise never end.
 - **A failed sample suppresses others for 4 s,** unless a transfer is four times slower or older. The next one asks the other replica.
 - A load moves without the feed, through the same code as after a lost link, so [its changes are not repeated](bugs/N930-retried-catch-up-repeats-changes.md).
 

@@ -296,7 +296,10 @@ impl LogReader {
         );
         self.servers.avoid_server(transfer.server_index, now);
         match transfer.role {
-            LinkRole::Live => self.abandon_server(environment, transfer.server_index),
+            LinkRole::Live => {
+                self.parts.record_move(transfer.server_index);
+                self.abandon_server(environment, transfer.server_index);
+            }
             LinkRole::Load => {
                 self.metrics.source_changes.inc();
                 self.servers.close_load_link(environment, transfer.server_index);

@@ -83,8 +83,10 @@ pub(crate) struct Parts {
     /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
     /// Copies from the other replicas would saturate a busy network link of the reader, and so cause the next backlog.
     backlog: FxHashMap<PartId, BacklogFetch>,
-    /// By server, a part of `backlog` that it has not sent within `TRANSFER_TIMEOUT`. It may have arrived since.
+    /// By server, a part of `backlog` that it has not sent within the timeout. It may have arrived since.
     overdue_parts: BTreeMap<usize, PartId>,
+    /// The moves to a faster server since `backlog` was last empty. Each doubles the timeout, since it discards an incomplete answer.
+    backlog_move_count: u32,
     /// The unanswered fetches, with their server.
     fetches: FxHashSet<(usize, PartId)>,
     /// When each server last answered a fetch with a part.
@@ -109,6 +111,11 @@ impl Parts {
         self.shard_sources.iter_mut().filter(|source| **source == Some(server_index)).for_each(|source| *source = None);
         self.fetches.retain(|(index, _)| *index != server_index);
         self.overdue_parts.remove(&server_index);
+    }
+
+    /// Must precede `handle_server_lost` if the reader leaves `server_index` for a faster server.
+    pub fn record_move(&mut self, server_index: usize) {
+        self.backlog_move_count += u32::from(self.overdue_parts.contains_key(&server_index));
     }
 
     pub fn find_overdue_backlog(&self, server_index: usize) -> Option<Transfer> {
@@ -266,6 +273,11 @@ impl LogReader {
         }
     }
 
+    /// Makes the retry of each missing part due at `now`, for a consumer that has begun to wait for all of them.
+    pub fn expedite_fetches(&mut self, now: Instant) {
+        self.parts.awaiting_fetch.iter_mut().for_each(|retry| retry.deadline = retry.deadline.min(now));
+    }
+
     /// Gives each shard without a source one.
     pub(crate) fn assign_shard_sources(&mut self, environment: &mut dyn Environment) {
         let (Some(state), Some(feed_index)) = (&self.state, self.feed.get_open_server()) else { return };
@@ -309,6 +321,10 @@ impl LogReader {
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
+        if self.parts.backlog.is_empty() {
+            self.parts.backlog_move_count = 0;
+        }
+        let transfer_timeout = TRANSFER_TIMEOUT * 2u32.saturating_pow(self.parts.backlog_move_count);
         let retry_count_max = self.parts.count_allowed_retries(now);
         let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, overdue_parts, fetches, fetched_at, .. } =
             &mut self.parts;
@@ -358,7 +374,7 @@ impl LogReader {
             let shard = topology.get_shard(id.stream);
             if let Some((source, start)) = backlog.get(&id).and_then(|fetch| fetch.source)
                 && fetches.contains(&(source, id))
-                && start.wait_duration + TRANSFER_TIMEOUT
+                && start.wait_duration + transfer_timeout
                     <= self.servers.get_progress(source, LinkRole::Live).wait_duration
             {
                 // The newest part arrives last, so its transfer remains overdue for longest.

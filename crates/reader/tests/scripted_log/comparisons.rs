@@ -16,11 +16,20 @@ struct Transfers {
     is_committing: bool,
     /// The bytes of the transfers on links that have been closed.
     discarded_bytes: u64,
+    /// The parts that were requested from each link, except for samples.
+    fetched_ids: BTreeMap<LinkId, Vec<PartId>>,
 }
 
 impl Transfers {
     fn new(script: Script, server_rates: [u64; 3]) -> Self {
-        Self { script, server_rates, reader_rate: u64::MAX, is_committing: false, discarded_bytes: 0 }
+        Self {
+            script,
+            server_rates,
+            reader_rate: u64::MAX,
+            is_committing: false,
+            discarded_bytes: 0,
+            fetched_ids: BTreeMap::new(),
+        }
     }
 
     fn start_feed(server_rates: [u64; 3]) -> Self {
@@ -34,6 +43,10 @@ impl Transfers {
         script.commit_backlog(60);
         script.wait(Duration::ZERO);
         Self::new(script, server_rates)
+    }
+
+    fn start_backlog_with_lagging_feed(server_rates: [u64; 3]) -> Self {
+        Self { is_committing: true, ..Self::start_backlog(server_rates) }
     }
 
     fn start_load(server_rates: [u64; 3]) -> Self {
@@ -61,6 +74,11 @@ impl Transfers {
             {
                 self.script.send_batch(link, None, Vec::new());
                 self.script.network.receiving_links.push(link);
+            }
+            if let FetchParts { ids } = request
+                && self.script.network.live_links.contains(&link)
+            {
+                self.fetched_ids.entry(link).or_default().extend(ids);
             }
         }
         let network = &mut self.script.network;
@@ -102,14 +120,39 @@ impl Transfers {
     }
 }
 
-const KINDS: [fn([u64; 3]) -> Transfers; 3] = [Transfers::start_feed, Transfers::start_backlog, Transfers::start_load];
+const KINDS: [fn([u64; 3]) -> Transfers; 4] = [
+    Transfers::start_feed,
+    Transfers::start_backlog,
+    Transfers::start_backlog_with_lagging_feed,
+    Transfers::start_load,
+];
 
 #[test]
 fn move_a_transfer_once_to_a_replica_that_is_several_times_faster() {
-    for (start_transfer, expected_time_ms) in KINDS.into_iter().zip([500, 1050, 1050]) {
+    for (start_transfer, expected_time_ms) in KINDS.into_iter().zip([500, 1050, 500, 1050]) {
         let mut transfers = start_transfer([MEGABYTE, 50 * MEGABYTE, 50 * MEGABYTE]);
-        assert_eq!(transfers.list_change_times_ms(3), [expected_time_ms]);
+        assert_eq!(transfers.list_change_times_ms(33), [expected_time_ms]);
     }
+}
+
+#[test]
+fn fetch_a_moved_backlog_once_and_only_from_the_faster_replica() {
+    for start_transfer in [Transfers::start_backlog, Transfers::start_backlog_with_lagging_feed] {
+        let mut transfers = start_transfer([MEGABYTE, 50 * MEGABYTE, 50 * MEGABYTE]);
+        assert_eq!(transfers.list_change_times_ms(2).len(), 1);
+        let ids = transfers.fetched_ids[&FEED].clone();
+        assert_eq!(ids.len(), 60);
+        assert_eq!(std::mem::take(&mut transfers.fetched_ids), [(FEED, ids.clone()), (LinkId(2), ids)].into());
+        assert_eq!(transfers.list_change_times_ms(30), [0; 0]);
+        assert_eq!(transfers.fetched_ids, BTreeMap::new());
+    }
+}
+
+#[test]
+fn keep_a_backlog_with_a_lagging_feed_if_every_server_is_as_slow() {
+    let mut transfers = Transfers::start_backlog_with_lagging_feed([MEGABYTE; 3]);
+    assert_eq!(transfers.list_change_times_ms(60), [0; 0]);
+    assert_eq!(Vec::from_iter(transfers.fetched_ids.iter().map(|(link, ids)| (*link, ids.len()))), [(FEED, 60)]);
 }
 
 #[test]
@@ -188,6 +231,29 @@ fn wait_longer_after_each_move_of_a_load_that_slows_down_on_every_server() {
         }
     }
     assert_eq!(change_times_s, [1, 5, 21, 85]);
+}
+
+#[test]
+fn wait_longer_after_each_move_of_a_backlog_that_slows_down_on_every_server() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let previous = script.head;
+    script.commit_backlog(2000);
+    script.take_fetches();
+    let (mut source, mut change_times_s) = (FEED, Vec::new());
+    for step in 1..=600 {
+        let parts = vec![create_part(previous.index + step, ISSUES, previous.version.position + step)];
+        script.respond(source, ReaderResponse::FetchedParts { parts, unavailable: Vec::new(), expired: Vec::new() });
+        // Only a sample is fast.
+        let Network { open_links, live_links, received_bytes, .. } = &mut script.network;
+        received_bytes
+            .extend(open_links.keys().filter(|link| !live_links.contains(link)).map(|link| (*link, MEGABYTE)));
+        script.wait(STEP);
+        for (link, _) in script.take_fetches() {
+            source = link;
+            change_times_s.push(step / 20);
+        }
+    }
+    assert_eq!(change_times_s, [1, 3, 7, 15]);
 }
 
 #[test]

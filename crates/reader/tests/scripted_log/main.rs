@@ -754,11 +754,13 @@ fn keep_a_server_if_each_falls_behind_within_a_large_message() {
     assert_eq!(count_source_changes_on_a_slow_link(script), 0);
 }
 
-/// Commits one record per `interval_ms`, each of which takes `transfer_ms` on the feed's link. Returns the time at which the
-/// reader leaves the feed's server, unless it stays for 10 s.
-fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64) -> Option<u64> {
+/// Commits one record per `interval_ms`, each of which takes `transfer_ms` on the feed's link. The other servers are
+/// `rate_factor` times as fast. Returns the time at which the reader leaves the feed's server, unless it stays for 10 s.
+fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64, rate_factor: u64) -> Option<u64> {
+    const STEP_BYTES: u64 = 100_000;
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     let (first_index, mut delivered_count) = (script.head.index, 0);
+    let mut sample_link = None;
     for elapsed_ms in (0..10_000).step_by(100) {
         let committed_count = elapsed_ms / interval_ms + 1;
         let has_arrived = script.network.arrival_time.take_if(|time| *time <= script.network.now).is_some();
@@ -777,6 +779,17 @@ fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64) -> Option<u64>
         if script.metrics.source_changes.get() > 0 {
             return Some(elapsed_ms);
         }
+        let Network { open_links, live_links, receiving_links, received_bytes, requests, .. } = &mut script.network;
+        *received_bytes.entry(FEED).or_default() += STEP_BYTES * u64::from(receiving_links.contains(&FEED));
+        for (link, request) in requests.drain(..) {
+            if matches!(request, ReaderRequest::OpenFeed { .. }) && !live_links.contains(&link) {
+                sample_link = Some(link);
+            }
+        }
+        if let Some(link) = sample_link.filter(|link| open_links.contains_key(link)) {
+            *received_bytes.entry(link).or_default() += STEP_BYTES * rate_factor;
+            script.send_batch(link, None, Vec::new());
+        }
         script.network.now += Duration::from_millis(100);
     }
     None
@@ -784,7 +797,24 @@ fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64) -> Option<u64>
 
 #[test]
 fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
-    assert_eq!(find_source_change_time_ms(1000, 700), None);
+    assert_eq!(find_source_change_time_ms(1000, 700, 1), None);
+}
+
+#[test]
+fn leave_a_source_whose_transfers_would_exceed_the_delivery_limit() {
+    let change_times_ms = [(5000, 2500), (500, 700)]
+        .map(|(interval_ms, transfer_ms)| find_source_change_time_ms(interval_ms, transfer_ms, 10));
+    assert_eq!(change_times_ms, [Some(500); 2]);
+}
+
+#[test]
+#[should_panic(expected = "N852: a source that cannot keep up is kept although another one could")]
+fn leave_a_source_that_cannot_keep_up_for_one_that_is_twice_as_fast() {
+    let change_time_ms = find_source_change_time_ms(500, 700, 2);
+    assert!(
+        change_time_ms.is_some_and(|time_ms| time_ms <= 1100),
+        "N852: a source that cannot keep up is kept although another one could"
+    );
 }
 
 #[test]
