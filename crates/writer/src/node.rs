@@ -220,6 +220,10 @@ impl WriterNode {
             return;
         }
         let (head, now) = (self.writer.get_committed_state().head, environment.get_time());
+        if self.epoch_offer_at.is_none() {
+            // Commits now wait for the replica. A standby asks one log server per part, and the others only after a second.
+            self.replica.expedite_fetches(now);
+        }
         let is_offer_due = now >= *self.epoch_offer_at.get_or_insert(now + EPOCH_OFFER_DELAY);
         if self.replica.detach_at(environment, head) {
             tracing::info!(version = %head.version, "active");

@@ -300,6 +300,11 @@ impl WriterReplica {
             })
     }
 
+    /// See [`LogReader::expedite_fetches`].
+    pub fn expedite_fetches(&mut self, now: Instant) {
+        self.reader.iter_mut().for_each(|reader| reader.expedite_fetches(now));
+    }
+
     /// Stops following if every row is exactly as of `head`. Returns whether it did.
     pub fn detach_at(&mut self, environment: &mut dyn Environment, head: RecordPoint) -> bool {
         let is_at_head = self.is_loaded() && self.get_followed_head() == Some(head);

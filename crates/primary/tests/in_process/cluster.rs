@@ -86,6 +86,8 @@ pub struct Cluster {
     pub is_primary_paused: [bool; PRIMARY_COUNT],
     /// While set, the end of every load is dropped. `close_primary_links` makes a primary repeat those loads.
     pub are_loads_withheld: bool,
+    /// While set, the parts that a standby is pushed or has fetched are dropped.
+    pub are_parts_withheld: bool,
     pub responses: BTreeMap<u64, Response>,
     next_request_id: u64,
 }
@@ -95,14 +97,35 @@ fn run_node(network: &mut Network, node_index: usize, node: &mut dyn Node) {
     node.poll(&mut network.get_endpoint(node_index));
 }
 
-fn deliver_messages_except_load_ends(network: &mut Network, node_index: usize, node: &mut dyn Node) {
-    while let Some((link, message)) = network.receive_message(node_index) {
+/// Drops the responses to a reader for which `filter_response`, which may edit them, returns false.
+fn deliver_filtered_messages(
+    network: &mut Network,
+    node_index: usize,
+    node: &mut dyn Node,
+    filter_response: fn(&mut ReaderResponse) -> bool,
+) {
+    while let Some((link, mut message)) = network.receive_message(node_index) {
+        if let Some(Message::ReaderResponse(response)) = &mut message
+            && !filter_response(response)
+        {
+            continue;
+        }
         match message {
-            Some(Message::ReaderResponse(ReaderResponse::LoadEnded { .. })) => {}
             Some(message) => node.handle_message(&mut network.get_endpoint(node_index), link, message),
             None => node.handle_link_closed(&mut network.get_endpoint(node_index), link),
         }
     }
+}
+
+fn filter_load_ends(response: &mut ReaderResponse) -> bool {
+    !matches!(response, ReaderResponse::LoadEnded { .. })
+}
+
+fn filter_parts(response: &mut ReaderResponse) -> bool {
+    if let ReaderResponse::Batch(batch) = response {
+        batch.parts.clear();
+    }
+    !matches!(response, ReaderResponse::FetchedParts { .. })
 }
 
 impl Cluster {
@@ -133,6 +156,7 @@ impl Cluster {
             retention: None,
             accepts_data_loss: false,
             are_loads_withheld: false,
+            are_parts_withheld: false,
             responses: BTreeMap::new(),
             next_request_id: 0,
         };
@@ -231,7 +255,19 @@ impl Cluster {
                 }
                 Some(index) if !self.is_primary_paused[index] => {
                     if self.are_loads_withheld {
-                        deliver_messages_except_load_ends(&mut self.network, node_index, &mut self.primaries[index]);
+                        deliver_filtered_messages(
+                            &mut self.network,
+                            node_index,
+                            &mut self.primaries[index],
+                            filter_load_ends,
+                        );
+                    } else if self.are_parts_withheld {
+                        deliver_filtered_messages(
+                            &mut self.network,
+                            node_index,
+                            &mut self.primaries[index],
+                            filter_parts,
+                        );
                     }
                     run_node(&mut self.network, node_index, &mut self.primaries[index]);
                     while let Some((request_id, response)) = self.primaries[index].poll_response() {

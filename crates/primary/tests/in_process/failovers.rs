@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use livejoin_primary::Request;
-use livejoin_protocol::timing::WRITER_LEASE;
+use livejoin_protocol::timing::{WRITER_LEASE, WRITER_RECONNECT_TIMEOUT};
 use rand::Rng;
 use serde_json::json;
 
@@ -114,4 +114,22 @@ fn release_the_epoch_while_reloading_after_a_rewind() {
     cluster.are_loads_withheld = false;
     cluster.close_primary_links(restarted_index);
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 4, null, 2]]));
+}
+
+#[test]
+fn take_over_at_once_although_the_fetch_of_a_part_is_unanswered() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::start(seed);
+        cluster.commit_operations(&[create_insert(1, 0)]).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        cluster.are_parts_withheld = true;
+        cluster.commit_operations(&[create_insert(2, 0)]).unwrap();
+        cluster.run_for(Duration::from_millis(100));
+        cluster.are_parts_withheld = false;
+        let former_index = cluster.wait_for_active();
+        cluster.is_primary_paused[former_index] = true;
+        cluster.close_primary_links(former_index);
+        let duration = cluster.wait_until(|cluster| cluster.find_active() == Some(1 - former_index));
+        assert!(duration <= WRITER_RECONNECT_TIMEOUT + TAKEOVER_TIME_MAX, "seed {seed}: {duration:?}");
+    }
 }
