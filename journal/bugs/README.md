@@ -682,6 +682,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2502 | fixed | [after a rewind, a resent rejection committed after its successor](T2502-stream-continues-after-a-lost-rejection.md) |
 | T2602 | fixed | [a rewind kept a pipeline open whose rejection had been replayed](T2602-replayed-rejection-is-not-tracked.md) |
 | T2604 | fixed | [a tick hid the loss of a stored rejection](T2604-tick-hides-a-discarded-rejection.md) |
+| T2605 | fixed | [tabs were returned and drained to a gateway that was ready but stale](T2605-tabs-move-to-a-stale-gateway.md) |
+| T3301 | fixed | [the restored backup of a PostgreSQL log served revoked rows](T3301-restored-backup-serves-revoked-rows.md) |
+| T3302 | fixed | [a standby with the epoch waited up to a second to repeat a fetch](T3302-takeover-waits-for-a-retry.md) |
+| T3303 | fixed | [a backlog moved every second if only its samples were fast](T3303-backlog-moves-without-backoff.md) |
 | T2704 | fixed | [a stale connection confirmed a lost commit](T2704-stale-connection-confirms-a-lost-commit.md) |
 | T2705 | fixed | [the demo's counts disagreed with its cards after a failed move](T2705-demo-counts-after-a-failed-move.md) |
 | T3401 | fixed | [a wait on a stale connection kept later waits from sending `sync`](T3401-check-of-a-stale-version-blocks-syncs.md) |
