@@ -15,4 +15,4 @@ declared one. So a sort by such a column is refused. Refusing the whole call wou
 
 **Test.** `functions.rs` and `match_postgres_on_calls_of_generated_functions` in `differential`.
 
-**Cost.** The name applies at once [if it changes the rows](T407-renamed-column-stalls-upgrade.md). The other changes wait for cluster version 13, since they change fingerprints.
+**Cost.** The changes wait for cluster version 13, since they change fingerprints. Until then a query [whose rows depend on the name](T407-renamed-column-stalls-upgrade.md) is refused.

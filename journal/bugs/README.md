@@ -632,7 +632,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T701 | fixed | [the fixes of T403 to T405 refused safe guards and queries](T701-safe-guards-are-refused.md) |
 | T702 | fixed | [any condition on a key counted as its test](T702-condition-on-parameters-alone.md) |
 | T703 | fixed | [an alternative without a claim opened a gate](T703-alternative-without-a-claim.md) |
-| T704 | **partly fixed** | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
+| T704 | fixed | [two remainders of T406 and T407](T704-renamed-column-in-json.md) |
+| T2801 | fixed | [old nodes served a query that only the new source refuses](T2801-query-that-one-release-refuses.md) |
+| T2802 | fixed | [a deploy stored a query that the previous release cannot compile](T2802-deploy-unreadable-after-rollback.md) |
 | T705 | fixed | [the Python client takes a stalled link for a quiet query](T705-python-stall-without-a-probe.md) |
 | T601 | **partly fixed** | [a burst of one tenant's large views was cancelled as a whole, at each retry](T601-burst-is-cancelled-as-a-whole.md) |
 | T1701 | fixed | [resumes waited without a bound for an engine whose disk writes hung](T1701-resumes-wait-for-a-hung-disk.md) |

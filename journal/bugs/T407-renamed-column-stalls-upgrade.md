@@ -6,6 +6,6 @@
 
 **Cause.** The corrected name of the column changed the fingerprint at cluster version 12.
 
-**Fix.** At that version a statement keeps the former name if both names give the same rows. Only a query that leaks still has two fingerprints until the gateways are upgraded.
+**Fix.** At that version a statement keeps the former name if both names give the same rows. Any other is [refused until the finalization](T2802-deploy-unreadable-after-rollback.md).
 
-**Test.** `keep_the_column_names_of_version_12_unless_they_change_the_rows`.
+**Test.** `keep_the_column_names_of_version_12`.

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use livejoin_data::Schema;
-use livejoin_sql::{Application, ApplicationSource, UNFINALIZED_REFUSAL};
+use livejoin_sql::{Application, ApplicationSource, LEGACY_CLUSTER_VERSION, UNFINALIZED_REFUSAL};
 
 use crate::catalog::{Catalog, CatalogTable};
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
-use crate::legacy_names::LEGACY_CLUSTER_VERSION;
 use crate::mapping::Mapping;
 use crate::setup::{SlotName, check_server, check_version, publish_listed_tables};
 use crate::shadowing::ShadowingCheck;

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Definitions, Schema};
-use livejoin_progress::ProtocolVersion;
-use livejoin_sql::{Application, UNFINALIZED_REFUSAL};
+use livejoin_sql::{Application, LEGACY_CLUSTER_VERSION, UNFINALIZED_REFUSAL};
 
-pub(crate) const LEGACY_CLUSTER_VERSION: ProtocolVersion = 12;
-
-/// Returns the `Schema::query_refusals` with which such a node treats each query of `application` as this build does.
+/// Returns the `Schema::query_refusals` of the queries of `application` that such a node would bind differently.
+/// `Application::encode` adds those of the queries that this build refuses.
 pub(crate) fn list_legacy_refusals(application: &Application) -> BTreeMap<String, String> {
     let schema = application.get_schema();
     if schema.cluster_version > LEGACY_CLUSTER_VERSION {
@@ -21,12 +19,10 @@ pub(crate) fn list_legacy_refusals(application: &Application) -> BTreeMap<String
         ..Definitions::clone(&schema.definitions)
     });
     let legacy = application.replace_schema(Schema { definitions, ..Schema::clone(schema) });
-    let refused_queries = application.list_refused_queries().iter().filter(|it| legacy.get_query(&it.name).is_ok());
     let changed_queries = application.list_queries().iter().filter(|query| {
         !legacy.get_query(&query.name).is_ok_and(|it| it.fingerprint == query.fingerprint && it.has_same_plan(query))
     });
-    let refusals = refused_queries.map(|refused| (refused.name.clone(), refused.cause.message.clone()));
-    refusals.chain(changed_queries.map(|query| (query.name.clone(), UNFINALIZED_REFUSAL.to_owned()))).collect()
+    changed_queries.map(|query| (query.name.clone(), UNFINALIZED_REFUSAL.to_owned())).collect()
 }
 
 #[cfg(test)]
@@ -94,7 +90,9 @@ mod tests {
             table.is_visible = table.get_schema_name() == "public";
         }
         let [mixed, finalized] = [12, 13].map(|it| compile_source(&Schema { cluster_version: it, ..deployed.clone() }));
-        let legacy = mixed.replace_schema(remove_lookups(mixed.get_schema()));
+        let stored: serde_json::Value = serde_json::from_slice(&mixed.encode()[1..]).unwrap();
+        let query_refusals = serde_json::from_value(stored["schema"]["query_refusals"].clone()).unwrap();
+        let legacy = mixed.replace_schema(Schema { query_refusals, ..remove_lookups(mixed.get_schema()) });
         for (name, _, [before, after]) in cases {
             for (application, expected_outcome) in [(&legacy, before), (&*mixed, before), (&*finalized, after)] {
                 let outcome = describe_query(application, name);

@@ -36,6 +36,8 @@ pub struct Application {
     pub initial_time_us: Option<i64>,
     /// Whether this build has compiled the files for a log whose cluster version also admits `540a432`.
     pub(crate) has_checked_files: bool,
+    /// Whether it was decoded from a record that makes `540a432` refuse its `refused_queries` too.
+    pub(crate) has_stored_refusals: bool,
     schema: Arc<Schema>,
     queries_sql: String,
     /// In file order.
@@ -106,6 +108,9 @@ struct EncodedApplication {
     /// `540a432` ignores it, and omits it from each application that it stores.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_checked_files: bool,
+    /// The keys of `Schema::query_refusals` that are stored only for `540a432`. This build derives those refusals itself.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    derived_refusal_names: BTreeSet<String>,
     schema: Arc<Schema>,
     queries_sql: String,
 }
@@ -119,7 +124,9 @@ impl EncodedApplication {
             .ok_or(DecodeError::FormatVersion(version))?;
         let mut encoded: Self =
             serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        Arc::make_mut(&mut encoded.schema).cluster_version = cluster_version;
+        let schema = Arc::make_mut(&mut encoded.schema);
+        schema.cluster_version = cluster_version;
+        schema.query_refusals.retain(|name, _| !encoded.derived_refusal_names.contains(name));
         Ok(encoded)
     }
 }
@@ -243,6 +250,7 @@ impl Application {
             writer_state: WriterState::default(),
             initial_time_us: None,
             has_checked_files: false,
+            has_stored_refusals: false,
             schema,
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
@@ -276,13 +284,18 @@ impl Application {
 
     /// Encodes the schema and the query texts. Plans are not stored: [`Self::decode`] compiles them again.
     pub fn encode(&self) -> Vec<u8> {
-        let encoded = EncodedApplication {
+        let mut encoded = EncodedApplication {
             writer_state: self.writer_state.clone(),
             initial_time_us: self.initial_time_us,
             has_checked_files: self.has_checked_files,
+            derived_refusal_names: BTreeSet::new(),
             schema: self.schema.clone(),
             queries_sql: self.queries_sql.clone(),
         };
+        for RefusedQuery { name, cause } in self.list_unreplicated_queries() {
+            Arc::make_mut(&mut encoded.schema).query_refusals.insert(name.clone(), cause.message.clone());
+            encoded.derived_refusal_names.insert(name.clone());
+        }
         let mut bytes = vec![self.schema.cluster_version];
         serde_json::to_writer(&mut bytes, &encoded).expect("a schema has only string keys");
         bytes
@@ -300,13 +313,20 @@ impl Application {
         known_application: Option<&Self>,
         edit_schema: impl FnOnce(&mut Schema),
     ) -> Result<Self, DecodeError> {
-        let EncodedApplication { writer_state, initial_time_us, has_checked_files, mut schema, queries_sql } =
-            EncodedApplication::decode(bytes)?;
+        let EncodedApplication {
+            writer_state,
+            initial_time_us,
+            has_checked_files,
+            derived_refusal_names,
+            mut schema,
+            queries_sql,
+        } = EncodedApplication::decode(bytes)?;
         edit_schema(Arc::make_mut(&mut schema));
         let application = Self {
             writer_state,
             initial_time_us,
             has_checked_files,
+            has_stored_refusals: !derived_refusal_names.is_empty(),
             ..Self::reuse_or_compile(schema, &queries_sql, known_application)?
         };
         let has_unverified_rows = bytes[0] == 1 && application.is_from_postgres();
@@ -351,9 +371,10 @@ impl Application {
         &self.queries_sql
     }
 
-    /// Returns whether a query reads the time, so that the writer has to keep it current.
+    /// Returns whether a query reads the time, so that the writer has to keep it current. Only `540a432` knows that of a
+    /// disputed query, which the simulated primary lets it serve.
     pub fn reads_clock(&self) -> bool {
-        self.reads_clock
+        self.reads_clock || !self.is_from_postgres() && self.has_disputed_queries()
     }
 
     /// Returns the queries in file order.

@@ -7,7 +7,11 @@ use livejoin_data::Schema;
 use livejoin_progress::{ProtocolRange, ProtocolVersion};
 
 use crate::application::{Application, RefusedQuery};
+use crate::binder::COLLATION_MISMATCH_TEXT;
 use crate::row_security::{list_unrestricted_queries, may_replace_policies};
+
+/// The cluster version that admits nodes of `540a432`.
+pub const LEGACY_CLUSTER_VERSION: ProtocolVersion = 12;
 
 /// The first cluster version at which no writer skips an access clause of `schema.sql`, or accepts an unrestricted query.
 pub(crate) const CHECKED_FILES_VERSION: ProtocolVersion = 13;
@@ -54,6 +58,29 @@ impl fmt::Display for UpgradeRefusals {
 }
 
 impl Application {
+    /// Returns whether a node of `540a432` in the same cluster may compile a query that this build refuses.
+    pub fn has_disputed_queries(&self) -> bool {
+        !self.has_stored_refusals && self.list_disputed_queries().next().is_some()
+    }
+
+    /// Lists the queries that this build refuses, and that `540a432` may compile with the same schema.
+    fn list_disputed_queries(&self) -> impl Iterator<Item = &RefusedQuery> {
+        let schema = self.get_schema();
+        self.list_refused_queries().iter().filter(|query| {
+            schema.cluster_version <= LEGACY_CLUSTER_VERSION
+                && !schema.query_refusals.contains_key(&query.name)
+                // Such a refusal depends on the machine. Stored, it would keep every node from being ready.
+                && !query.cause.message.contains(COLLATION_MISMATCH_TEXT)
+        })
+    }
+
+    /// Lists the disputed queries whose columns the log may lack, and which `540a432` must therefore refuse too.
+    ///
+    /// The simulated primary logs every column, and after a rollback it would keep a stored refusal until the next deploy.
+    pub(crate) fn list_unreplicated_queries(&self) -> impl Iterator<Item = &RefusedQuery> {
+        self.list_disputed_queries().filter(|_| self.is_from_postgres())
+    }
+
     /// Returns the same queries at the newest cluster version, or `None` if they have that version.
     pub(crate) fn compile_finalized(&self) -> Option<Self> {
         let cluster_version = ProtocolRange::get_supported().max;

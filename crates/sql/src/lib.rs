@@ -49,7 +49,7 @@ mod window;
 pub use application::{Application, DecodeError, FailoverIntent, RefusedQuery, UnknownQuery, WriterState};
 pub use breaking_changes::BreakingChanges;
 pub use error::CompileError;
-pub use finalization::{FinalizationError, UNFINALIZED_REFUSAL, UpgradeRefusals};
+pub use finalization::{FinalizationError, LEGACY_CLUSTER_VERSION, UNFINALIZED_REFUSAL, UpgradeRefusals};
 pub use join_keys::{JoinKey, KeyedJoin};
 pub use mutation_query::MUTATION_QUERY_NAME;
 pub use names::{list_identifiers, list_query_identifiers};

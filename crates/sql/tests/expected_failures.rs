@@ -66,22 +66,6 @@ fn accept_a_percentage_of_counts_with_an_optional_claim() {
     assert!(is_accepted("", query, "", "a token without claim"), "T902: a division counts as a redaction");
 }
 
-#[test]
-#[should_panic(expected = "T704: ")]
-fn keep_the_json_key_of_a_set_function_until_the_upgrade_is_finalized() {
-    let function =
-        "CREATE FUNCTION list_ids() RETURNS TABLE (item_id int) LANGUAGE sql STABLE AS 'SELECT id FROM issues'";
-    let source = ApplicationSource { schema_sql: format!("{SCHEMA} {function}"), ..ApplicationSource::default() };
-    let schema =
-        Schema { cluster_version: 12, ..Schema::clone(Application::compile(&source, None).unwrap().get_schema()) };
-    let queries_sql = "-- name: result\nSELECT json_agg(x) FROM (SELECT list_ids() AS number) x";
-    // A refusal would prevent the stall too.
-    let Ok(application) = Application::compile_queries(schema, queries_sql) else { return };
-    let plan = application.list_queries()[0].explain(application.get_schema());
-    assert!(plan.contains("'number'") != plan.contains("'item_id'"), "{plan}");
-    assert!(plan.contains("'item_id'"), "T704: the plan has another JSON key than in 540a432");
-}
-
 /// Returns whether a query of the projects `:a` and `:b` is accepted with a guard that applies `condition` to each, as `$`.
 fn is_guard_of_two_keys_accepted(condition: &str) -> bool {
     let [first, second] = [":a::int", ":b::int"].map(|key| condition.replace('$', key));

@@ -84,7 +84,7 @@ fn keep_the_identity_when_an_unread_column_or_definition_is_added() {
 }
 
 #[test]
-fn keep_the_column_names_of_version_12_unless_they_change_the_rows() {
+fn keep_the_column_names_of_version_12() {
     let schema_sql = format!(
         "{TABLES} CREATE FUNCTION list_ids() RETURNS TABLE (issue_id bigint) LANGUAGE sql STABLE AS 'SELECT id FROM issues';"
     );
@@ -92,6 +92,4 @@ fn keep_the_column_names_of_version_12_unless_they_change_the_rows() {
     for statement in ["SELECT list_ids() AS id", "SELECT * FROM (SELECT list_ids() AS id) s"] {
         assert_eq!([12, 13].map(|version| get_name(statement, version)), ["issue_id", "id"], "{statement}");
     }
-    let statement = "SELECT s.* FROM issues, LATERAL (SELECT * FROM (SELECT list_ids() AS id) f WHERE id = 1) s";
-    assert_eq!(get_name(statement, 12), "id");
 }

@@ -4,6 +4,7 @@ use livejoin_cluster::Priority;
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::Version;
 use livejoin_protocol::change::Compression;
+use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{EndCause, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 
 use super::answer::{Answer, SlicedAnswer, send_answer};
@@ -113,6 +114,19 @@ impl<'a, 'context> Attempt<'a, 'context> {
         self.table.remove_fetch(self.id);
     }
 
+    /// After `QueryChanged`, a gateway of the previous release would repeat the fetch of a disputed query without end.
+    /// The fingerprint of such a query is unknown here. If a deploy is the cause instead, the client retries.
+    fn explain_unknown_query(&self) -> EndCause {
+        if !self.context.replica.application.has_disputed_queries() {
+            return EndCause::QueryChanged;
+        }
+        EndCause::Failed {
+            version: self.context.reader.get_committed_frontier().get_complete_version(),
+            code: error_code::UNAVAILABLE.to_owned(),
+            message: "the engine's release refuses this query; see `livejoin status`".to_owned(),
+        }
+    }
+
     fn find_current_view(&mut self) -> Result<CurrentView, MissingView> {
         let subscriber = self.table.get_fetch(self.id).subscriber;
         let view = self.context.gateways.find_fetch_view(subscriber, self.id).ok_or(MissingView::Cancelled)?.view;
@@ -122,7 +136,7 @@ impl<'a, 'context> Attempt<'a, 'context> {
         self.table.record_start(self.id, self.context.environment.get_time());
         let request = &self.table.get_fetch(self.id).request;
         let query = self.context.replica.application.get_query_by_fingerprint(request.query_fingerprint);
-        let query = query.ok_or(MissingView::Ended(EndCause::QueryChanged))?;
+        let query = query.ok_or_else(|| MissingView::Ended(self.explain_unknown_query()))?;
         let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&request.parameters) };
         let view = view.map_or_else(|| self.create_view(plan), Ok)?;
         let FetchContext { environment, reader, replica, gateways, .. } = &*self.context;

@@ -111,7 +111,11 @@ impl Cluster {
 
     pub fn list_log_servers(&self) -> Vec<String> {
         let names = self.single_log_name.map_or(LOG_NAMES.to_vec(), |name| vec![name]);
-        names.into_iter().map(|name| self.ports[name].link.get_address().to_string()).collect()
+        names.into_iter().map(|name| self.get_link_address(name)).collect()
+    }
+
+    pub fn get_link_address(&self, name: &str) -> String {
+        self.ports[name].link.get_address().to_string()
     }
 
     pub fn create_command(&self, command_line: &str) -> Command {

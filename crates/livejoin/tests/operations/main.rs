@@ -5,6 +5,7 @@ mod clock;
 mod cluster;
 mod commands;
 mod compatibility;
+mod disputed_queries;
 mod expected_failures;
 mod log_choice;
 mod monitoring;

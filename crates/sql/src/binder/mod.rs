@@ -147,8 +147,9 @@ pub(crate) fn bind_with_parameters(
         if schema.cluster_version >= 13 || !schema.definitions.functions.iter().any(|it| it.returns_set) {
             return Ok(bound);
         }
-        // Nodes of version 12 must agree on the result's names. They are not followed where those change its rows.
-        Ok(bind_with_names(SetColumnNames::Declared).ok().filter(|it| it.has_same_rows(&bound)).unwrap_or(bound))
+        // Nodes of version 12 must agree on the result's names, and on the columns that it reads.
+        let legacy = bind_with_names(SetColumnNames::Declared).ok().filter(|it| it.has_same_rows(&bound));
+        legacy.ok_or_else(|| SqlError::new(cursor.get_location(), crate::UNFINALIZED_REFUSAL))
     })
 }
 

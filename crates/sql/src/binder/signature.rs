@@ -6,7 +6,7 @@ use livejoin_data::{DataType, FunctionDefinition, Table, coerce_implicitly, reso
 use livejoin_progress::ProtocolVersion;
 
 use super::derivation::Derivation;
-use super::{Binder, attach_location};
+use super::{Binder, SetColumnNames, attach_location};
 use crate::error::{Result, bail};
 use crate::names::{find_table_key, parse_name};
 use crate::plan::Scalar;
@@ -50,9 +50,13 @@ impl<'a> Binder<'a> {
         function: &FunctionDefinition,
         input: &Derivation,
     ) -> Result<ResultShape> {
+        // An `OUT` parameter without a name gives a column with an empty one at cluster version 12.
+        let replaces_empty_names = self.set_column_names == SetColumnNames::Alias;
+        let needs_default_name = |name: &str| name.is_empty() && replaces_empty_names;
         if function.columns.len() > 1 {
             let columns = function.columns.iter().zip(1..).map(|(column, number)| {
-                let name = if column.name.is_empty() { format!("column{number}") } else { column.name.clone() };
+                let name =
+                    if needs_default_name(&column.name) { format!("column{number}") } else { column.name.clone() };
                 let data_type = self.resolve_declared_type(&column.type_name)?;
                 Ok(DeclaredResult { name: Some(name), data_type, derivation: Derivation::Default })
             });
@@ -69,7 +73,7 @@ impl<'a> Binder<'a> {
         }
         let data_type = self.resolve_declared_type(column.map_or(&function.return_type, |it| &it.type_name))?;
         let derivation = if data_type.is_collatable() { input.clone() } else { Derivation::Default };
-        let name = column.map(|it| it.name.clone()).filter(|name| !name.is_empty());
+        let name = column.map(|it| it.name.clone()).filter(|name| !needs_default_name(name));
         Ok(ResultShape::Value(DeclaredResult { name, data_type, derivation }))
     }
 

@@ -21,6 +21,7 @@ mod elements;
 mod joins;
 mod key_forms;
 mod key_uses;
+mod legacy;
 mod normal_form;
 mod optional_claims;
 mod proofs;
@@ -33,6 +34,7 @@ pub(crate) use self::joins::list_unrestricted_tables;
 use self::key_forms::KeyComparisons;
 use self::normal_form::Normalizer;
 pub(crate) use self::optional_claims::check_optional_claim;
+use crate::LEGACY_CLUSTER_VERSION;
 use crate::binder::BoundStatement;
 use crate::error::{Result, bail, format_suggestion};
 use crate::plan::Variable;
@@ -165,7 +167,19 @@ fn check_joins(
         claim.is_some()
             || guard.parameters.iter().any(|parameter| parameter.name == *name) && !untested_names.contains(&&**name)
     });
-    let Some(table) = joins::list_unjoined_tables(statement, tested).first().copied() else { return Ok(()) };
+    let Some(table) = joins::list_unjoined_tables(statement, tested.clone()).first().copied() else {
+        let untested = &statement.variables.list_parameters() - &tested;
+        if statement.cluster_version <= LEGACY_CLUSTER_VERSION
+            && let Some(table) = legacy::find_unjoined_table(&statement.block, tested, untested)
+        {
+            let (alias, name) = (&table.alias, &guard.name);
+            bail!(
+                location,
+                "the previous release requires a join of \"{alias}\" to the rows that guard query \"{name}\" permits"
+            );
+        }
+        return Ok(());
+    };
     if let Some(name) = untested_names.first() {
         bail!(
             location,

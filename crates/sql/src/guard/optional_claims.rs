@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 
 use livejoin_data::{AggregateFunction, Comparison, DataType, Datum, Function};
 
-use super::PROOF_VERSION;
 use super::definitions::split_quantified_subquery;
+use super::{PROOF_VERSION, legacy};
+use crate::LEGACY_CLUSTER_VERSION;
 use crate::binder::BoundStatement;
 use crate::defaults::DefaultDeclaration;
 use crate::error::{Result, bail};
@@ -37,6 +38,12 @@ pub(crate) fn check_optional_claim(statement: &BoundStatement, declaration: &Def
             "a token without claim \"{name}\" may read more than one with it, since NULL can satisfy NOT EXISTS, select \
              the ELSE of a CASE or remove a LIMIT; handle that token at each such use, with \"{name} IS NOT NULL AND\", \
              \"{name} IS NULL OR\" or COALESCE"
+        );
+    }
+    if statement.cluster_version <= LEGACY_CLUSTER_VERSION && legacy::can_widen_access(&statement.block, claim) {
+        bail!(
+            declaration.location,
+            "the previous release refuses this use of the optional claim \"{name}\"; test it with \"{name} IS NOT NULL\""
         );
     }
     Ok(())
