@@ -37,13 +37,15 @@ impl TimeComparison {
 }
 
 impl Plan {
-    /// Returns the bounds of the plan's `TimeWindow`, which is its leftmost leaf.
-    pub fn list_time_bounds(&self) -> &[TimeBound] {
-        let leaf = std::iter::successors(Some(&self.root), |node| node.list_inputs().first().copied()).last();
-        match leaf.map(|node| &node.operator) {
-            Some(Operator::TimeWindow { bounds }) => bounds,
-            _ => &[],
-        }
+    /// Returns the bounds of each root's `TimeWindow`, which is its leftmost leaf.
+    pub fn list_time_bounds(&self) -> Vec<&TimeBound> {
+        let leaves = (self.iter_roots())
+            .filter_map(|root| std::iter::successors(Some(root), |node| node.list_inputs().first().copied()).last());
+        let windows = leaves.filter_map(|leaf| match &leaf.operator {
+            Operator::TimeWindow { bounds } => Some(bounds),
+            _ => None,
+        });
+        windows.flatten().collect()
     }
 
     pub fn reads_clock(&self) -> bool {

@@ -19,14 +19,14 @@ pub(crate) struct ProgramClock {
     /// An index into the program's inputs.
     pub input: usize,
     pub index: Arc<IndexDefinition>,
-    /// The operators that have thresholds. The first is the `TimeWindow`.
+    /// The operators that have thresholds. The first is a `TimeWindow`.
     pub steps: Vec<StepId>,
     /// One per bound of the plan, so that all its operators share a group of watchers.
     expressions: Vec<Rc<BoundExpression>>,
 }
 
 impl<'a> Compiler<'a> {
-    /// Precedes every `compile_time_comparison`, since the window is the plan's first leaf.
+    /// Precedes every `compile_time_comparison` of its root, since the window is the first leaf.
     pub(super) fn compile_time_window(&mut self, bounds: &[TimeBound], scope: Scope<'a>) -> Relation<'a> {
         let input = self.ensure_input(InputKind { table: CLOCK_TABLE, is_confined: false });
         let index = Arc::new(IndexDefinition::from_key(IndexKey::Primary, &self.program.output.limits));
@@ -35,8 +35,8 @@ impl<'a> Compiler<'a> {
             let mut find_column = |variable: &Variable| bound.parameters.iter().position(|it| it == variable);
             Rc::new(BoundExpression(bound.value.map_columns(&mut find_column)))
         };
-        let expressions = bounds.iter().map(compile_expression).collect();
-        self.program.clock = Some(ProgramClock { input, index, steps: Vec::new(), expressions });
+        let expressions = self.plan.list_time_bounds().into_iter().map(compile_expression).collect();
+        self.program.clock.get_or_insert(ProgramClock { input, index, steps: Vec::new(), expressions });
 
         let mut relation = self.create_relation(scope);
         let window = TimeWindow::new(bounds.iter().map(|bound| self.compile_bound(bound, &relation)));
@@ -64,7 +64,8 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_bound(&self, bound: &TimeBound, relation: &Relation<'_>) -> ScopedBound {
-        let index = self.plan.list_time_bounds().iter().position(|it| it == bound).expect("the window has every bound");
+        let index =
+            self.plan.list_time_bounds().iter().position(|it| *it == bound).expect("the window has every bound");
         ScopedBound {
             expression: self.program.clock.as_ref().expect("the window is compiled").expressions[index].clone(),
             parameter_locations: bound.parameters.iter().map(|&variable| relation.locate(variable)).collect(),

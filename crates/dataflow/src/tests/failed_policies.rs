@@ -18,6 +18,10 @@ const QUERIES: &[&str] = &[
     "SELECT id FROM list_issues() WHERE team_id = :team AND title ILIKE :value",
 ];
 
+/// A user's id is the Unix time of the expiry.
+const UNEXPIRED_POLICY: &str =
+    "team_id = (SELECT team_id FROM users WHERE name = $user AND id > extract(epoch FROM now())::bigint)";
+
 /// The last one matches nothing.
 const PROBES: [&str; 3] = ["secret", "s%", "z%"];
 
@@ -30,6 +34,9 @@ fn create_fixture(policy: &str, query: &str) -> Fixture {
             "{SCHEMA} GRANT SELECT ON users, issues, comments TO member; ALTER TABLE issues ENABLE ROW LEVEL SECURITY;
             CREATE FUNCTION is_member(team bigint) RETURNS boolean LANGUAGE sql STABLE
                 AS $$SELECT count(*) > 0 FROM users WHERE team_id = team AND id = current_setting('app.user')::bigint$$;
+            CREATE FUNCTION list_teams() RETURNS SETOF bigint LANGUAGE sql STABLE SECURITY DEFINER
+                AS $$SELECT team_id FROM users WHERE id = current_setting('app.user')::bigint$$;
+            CREATE FUNCTION try_cast(value text) RETURNS bigint LANGUAGE sql AS $$SELECT value::bigint WHERE value < ':'$$;
             CREATE POLICY visible ON issues USING ({policy});
             CREATE VIEW own_issues WITH (security_barrier) AS
                 SELECT *, current_setting('app.user')::uuid AS unread FROM issues WHERE {policy};
@@ -48,7 +55,7 @@ fn create_fixture(policy: &str, query: &str) -> Fixture {
     let mut fixture = Fixture::new(Arc::new(application), Limits::default());
     fixture.commit(
         "put users 1 1 single 2; put users 2 1 double; put users 3 3 double;
-        put issues 1 2 1 9 open 1 secret; put comments 1 2 1 9 text",
+        put issues 1 2 1 9 open 1 secret; put comments 1 2 1 9 text; tick 0",
     );
     fixture
 }
@@ -89,6 +96,13 @@ fn fail_for_all_parameters_if_a_policy_fails_for_the_subscriber() {
         ("CASE WHEN priority > 0 THEN assignee_id = coalesce(NULL, $user::bigint) END", "text", "1"),
         ("$user <> 'guest' AND (priority < 0 OR assignee_id = $user::bigint)", "text", "guest"),
         ("is_member(team_id)", "text", "1"),
+        (UNEXPIRED_POLICY, "double", "single"),
+        (
+            "team_id IN (WITH RECURSIVE tree (id) AS (SELECT (SELECT team_id FROM users WHERE name = $user)
+            UNION SELECT users.id FROM users JOIN tree ON manager_id = tree.id) SELECT id FROM tree)",
+            "double",
+            "nobody",
+        ),
         ("priority < 0 OR assignee_id IN (SELECT $user::bigint FROM users)", "text", "1"),
         ("assignee_id IN (SELECT $user::bigint UNION ALL SELECT manager_id FROM users WHERE id = 1)", "text", "1"),
         ("assignee_id = (SELECT $user::bigint FROM comments WHERE id = issues.id)", "text", "1"),
@@ -106,6 +120,9 @@ fn skip_a_failure_that_the_claims_make_irrelevant() {
     for (policy, user) in [
         ("$user = 'guest' AND priority < 0 OR $user <> 'guest' AND assignee_id = $user::bigint", "guest"),
         ("$user = 'admin' OR is_member(team_id)", "admin"),
+        ("team_id = 1 OR assignee_id = try_cast($user)", "guest"),
+        ("team_id = 1 OR assignee_id IN (SELECT $user::bigint WHERE $user <> 'guest')", "guest"),
+        ("CASE WHEN $user <> 'guest' THEN team_id IN (SELECT list_teams()) ELSE team_id = 1 END", "guest"),
         ("assignee_id = CASE WHEN $user <> 'guest' THEN $user::bigint END", "guest"),
         ("assignee_id = coalesce((SELECT id FROM users WHERE name = $user), $user::bigint)", "single"),
         (
@@ -131,6 +148,19 @@ fn fail_an_empty_view_at_the_commit_that_makes_its_policy_fail() {
         fixture.commit("put users 5 1 single");
         assert_eq!(fixture.failures.len(), 1);
     }
+}
+
+#[test]
+fn fail_an_empty_view_at_the_tick_that_makes_its_policy_fail() {
+    let mut fixture = create_fixture(UNEXPIRED_POLICY, QUERIES[0]);
+    fixture.commit("tick 2");
+    assert_eq!(find_error(&mut fixture, "double", "z%"), None);
+    for statements in ["tick 100000", "put users 3 2 double", "tick 3", "tick 2"] {
+        fixture.commit(statements);
+        assert_eq!(fixture.failures, []);
+    }
+    fixture.commit("tick 1");
+    assert_eq!(fixture.failures.len(), 1);
 }
 
 #[test]

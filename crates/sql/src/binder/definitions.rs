@@ -142,14 +142,14 @@ impl<'a> Binder<'a> {
         if let Some(problem) = self.schema.definitions.find_relation_problem(name, None) {
             bail!(self.location, "view \"{}\" is not supported: {problem}", name.key);
         }
-        let context = self.create_parsed_context(owner.as_deref());
+        let (context, block_count) = (self.create_parsed_context(owner.as_deref()), self.inlining.policy_blocks.len());
         let query = self.inline_definition(format!("view \"{}\"", name.key), context, |binder| {
             let bind = |binder: &mut Self, query: Box<ast::Query>| binder.bind_query(&query, Scope::ROOT);
             let tokens = binder.register_definition(tokenize_definition(query)?, *later_addition_count);
             binder.parse_definition(&tokens, |parser| parser.parse_query(), bind)
         })?;
         if owner.is_some() {
-            self.record_owner_block(&query.block);
+            self.record_owner_block(&query.block, block_count);
         }
         let mut from = BoundFrom::from(query);
         for (column, name) in from.namespace.columns.iter_mut().zip(column_names) {
@@ -168,12 +168,13 @@ impl<'a> Binder<'a> {
     }
 
     /// `block` is a view or a function that reads as its owner. Its conditions on claims hide rows as a policy does.
-    pub(super) fn record_owner_block(&mut self, block: &Block) {
+    /// It replaces the `policy_blocks` from index `block_count` on, which it contains, and which its conditions can skip.
+    pub(super) fn record_owner_block(&mut self, block: &Block, block_count: usize) {
         if self.schema.cluster_version >= POLICY_CHECK_VERSION
             && self.inlining.context.current_role.is_some()
             && block.list_free_variables().into_iter().any(|variable| self.variables.is_claim(variable))
         {
-            self.inlining.policy_blocks.push(block.clone());
+            self.inlining.policy_blocks.splice(block_count.., [block.clone()]);
         }
     }
 

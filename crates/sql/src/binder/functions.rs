@@ -182,6 +182,7 @@ impl<'a> Binder<'a> {
             ResultShape::Value(result) => (vec![result], true),
             ResultShape::Row(columns) => (columns, false),
         };
+        let block_count = self.inlining.policy_blocks.len();
         let mut from =
             BoundFrom::from(self.bind_function_body(call, |binder, query| binder.bind_query(query, Scope::ROOT))?);
         if from.namespace.columns.len() != declared_columns.len() {
@@ -189,7 +190,7 @@ impl<'a> Binder<'a> {
             bail!(location, "function {name} selects {count} columns, but declares {}", declared_columns.len());
         }
         if function.owner.is_some() {
-            self.record_owner_block(&from.block);
+            self.record_owner_block(&from.block, block_count);
         }
         block.append(std::mem::take(&mut from.block));
         if function.is_strict {

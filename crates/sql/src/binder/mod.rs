@@ -77,7 +77,7 @@ pub(crate) struct BoundStatement {
     pub variables: Variables,
     pub block: Block,
     /// A copy of each table of `block` with the conditions of its policies, and of each view or function that restricts its
-    /// owner's rows by a claim. Omits those that a policy reads.
+    /// owner's rows by a claim. Omits those that another of them contains.
     pub policy_blocks: Vec<Block>,
     pub columns: Vec<(String, Variable)>,
     pub order: Option<Vec<SortKey>>,
@@ -213,8 +213,8 @@ fn bind_syntax_tree(
     for block in [&mut query.block].into_iter().chain(&mut policy_blocks) {
         remove_markers(block);
         bind_block_settings(block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
+        binder.clock.extract_block_bounds(block, &mut binder.variables);
     }
-    binder.clock.extract_block_bounds(&mut query.block, &mut binder.variables);
     for parameter in &binder.variables.infos[..binder.variables.parameter_count] {
         binder.settings.bind_parameter(&parameter.data_type);
     }

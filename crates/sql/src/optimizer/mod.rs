@@ -8,7 +8,7 @@
 //! 6. [`partition`]: the proof that a scan needs only the view's partition, of its table or of a routing.
 //! 7. [`time_windows`]: the operators that follow `now()`.
 //!
-//! Each condition of [`policy_check`] takes the passes 1 to 6 separately.
+//! Each condition of [`policy_check`] takes these passes separately.
 //!
 //! No pass uses statistics, so every node derives the same plan from the same schema and query text.
 //!
@@ -53,12 +53,14 @@ pub(crate) fn build_plan(
     let mut root = build_node(schema, &mut variables, std::mem::take(&mut statement.block), &required);
     let partition_value = partition::confine_scans(&mut root, schema, &variables, partition_choice);
     let root = time_windows::add_time_operators(root, &statement.clock, &required, &mut variables);
-    let checks = policy_check::build_policy_checks(schema, &variables, &statement.policy_blocks);
-    let policy_checks = Vec::from_iter(checks.into_iter().map(|block| {
+    let checks = policy_check::build_policy_checks(schema, &variables, statement);
+    let mut policy_checks = Vec::from_iter(checks.into_iter().map(|block| {
         let mut node = build_node(schema, &mut variables, block, &VariableSet::new());
         partition::confine_scans(&mut node, schema, &variables, PartitionChoice::Fixed(partition_value.as_ref()));
-        node
+        time_windows::add_time_operators(node, &statement.clock, &VariableSet::new(), &mut variables)
     }));
+    // Such a use of the time refuses the query, unless the query does not read that part.
+    policy_checks.retain(|node| !node.bindings.iter().any(|variable| statement.clock.defines_variable(*variable)));
     let plan = Plan {
         root,
         policy_checks,

@@ -5,7 +5,7 @@
 //! *policy check* fails such a view for all parameters, and reads no row of the restricted table. The same holds for a
 //! view or a function that reads as its owner.
 //!
-//! A value is *fixed* if it depends only on claims and on uncorrelated subqueries. A *test* is an expression over fixed values
+//! A value is *fixed* if it depends only on claims, the time and uncorrelated subqueries. A *test* is an expression over fixed values
 //! that is false or fails. It skips what a fixed operand of `AND`, `OR`, `CASE` or `COALESCE` makes irrelevant.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use livejoin_data::{DataType, Function, Schema};
 
 use super::uniqueness::{is_block_unique, is_item_unique};
+use crate::binder::BoundStatement;
 use crate::plan::{Scalar, Variable};
 use crate::relation::{Block, Item, VariableSet, Variables};
 use crate::scalar::ScalarExt;
@@ -20,10 +21,14 @@ use crate::scalar::ScalarExt;
 /// `None` if nothing can fail.
 type Test = Option<Scalar>;
 
-/// Returns the distinct checks of `policy_blocks`, which are those of a `BoundStatement`.
-pub(super) fn build_policy_checks(schema: &Schema, variables: &Variables, policy_blocks: &[Block]) -> Vec<Block> {
+/// Returns the distinct checks of the `policy_blocks` of `statement`, whose variables are `variables`.
+pub(super) fn build_policy_checks(schema: &Schema, variables: &Variables, statement: &BoundStatement) -> Vec<Block> {
+    let claims = VariableSet::from_iter(variables.list_parameters().into_iter().filter(|it| variables.is_claim(*it)));
+    let is_fixed = |bound: &Scalar| (&bound.list_variables() - &claims).into_iter().eq(statement.clock.now);
+    let bounds = statement.clock.bounds.iter().filter(|(_, bound)| is_fixed(bound));
+    let inputs = &claims | &bounds.map(|(variable, _)| *variable).collect();
     let mut checks = Vec::new();
-    for check in policy_blocks.iter().filter_map(|block| build_policy_check(schema, variables, block)) {
+    for check in statement.policy_blocks.iter().filter_map(|it| build_policy_check(schema, variables, &inputs, it)) {
         if !checks.contains(&check) {
             checks.push(check);
         }
@@ -32,11 +37,12 @@ pub(super) fn build_policy_checks(schema: &Schema, variables: &Variables, policy
 }
 
 /// Returns a block whose only possible row is an undecided one, or `None` if no fixed value of a condition of `block` can fail.
-fn build_policy_check(schema: &Schema, variables: &Variables, block: &Block) -> Option<Block> {
+/// `inputs` are the claims, and the time bounds that no client chooses.
+fn build_policy_check(schema: &Schema, variables: &Variables, inputs: &VariableSet, block: &Block) -> Option<Block> {
     let mut builder = CheckBuilder {
         schema,
         variables,
-        fixed_variables: variables.list_parameters().into_iter().filter(|it| variables.is_claim(*it)).collect(),
+        fixed_variables: inputs.clone(),
         fixed_items: Vec::new(),
         column_tests: BTreeMap::new(),
     };
@@ -73,17 +79,17 @@ impl<'a> CheckBuilder<'a> {
             let inputs = item.list_inputs().into_iter();
             let mut tests = Vec::from_iter(inputs.map(|it| self.build_block_test(it, has_fixed_items && !is_fixed)));
             tests.extend(item.list_scalars().into_iter().map(|scalar| self.build_scalar_test(scalar)));
-            if let Item::UnionAll { branches, outputs } = item {
-                for (index, output) in outputs.iter().enumerate() {
-                    let branch_tests =
-                        branches.iter().map(|(_, columns)| self.column_tests.get(&columns[index]).cloned());
-                    self.column_tests.extend(combine_tests(branch_tests).map(|test| (*output, test)));
-                }
+            for (output, columns) in list_merged_columns(item) {
+                let branch_tests = columns.iter().map(|column| self.column_tests.get(column).cloned());
+                self.column_tests.extend(combine_tests(branch_tests).map(|test| (output, test)));
             }
             let test = combine_tests(tests);
             if is_fixed {
                 self.fixed_variables.extend(item.list_outputs());
                 self.fixed_items.push(item);
+            } else if matches!(item, Item::Left { .. }) {
+                // Its columns are NULL for the rows without a match.
+                self.fixed_variables = &self.fixed_variables - &item.list_outputs();
             }
             if !matches!(item, Item::Left { .. } | Item::Map(..)) {
                 item_tests.push(test);
@@ -99,7 +105,16 @@ impl<'a> CheckBuilder<'a> {
                 self.column_tests.extend(column_test.map(|test| (column, test)));
             }
         }
-        self.build_connective_test(&block.predicates, false, combine_tests(item_tests))
+        let block_test = self.build_connective_test(&block.predicates, false, combine_tests(item_tests));
+        // A column is computed only if the block has a row.
+        let conditions = Vec::from_iter(block.predicates.iter().filter(|it| self.is_fixed(it)).cloned());
+        for column in block.list_outputs().into_iter().filter(|_| !conditions.is_empty()) {
+            if let Some(test) = self.column_tests.remove(&column) {
+                let test = self.build_connective_test(&conditions, false, Some(test));
+                self.column_tests.extend(test.map(|test| (column, test)));
+            }
+        }
+        block_test
     }
 
     /// Returns whether the rows that `item` reads can make it fail.
@@ -162,6 +177,17 @@ impl<'a> CheckBuilder<'a> {
         }
         let is_decided = if is_disjunction { Scalar::new_or(fixed) } else { Scalar::new_not(Scalar::new_and(fixed)) };
         self.build_branch_test(&is_decided, None, row_test.or(Some(Scalar::new_boolean(false))))
+    }
+}
+
+/// Returns each output of a union or a recursion, with the columns of its branches.
+fn list_merged_columns(item: &Item) -> Vec<(Variable, Vec<Variable>)> {
+    match item {
+        Item::UnionAll { branches, outputs } => (outputs.iter().enumerate())
+            .map(|(index, output)| (*output, branches.iter().map(|(_, columns)| columns[index]).collect()))
+            .collect(),
+        Item::Recursion(recursion) => recursion.columns.iter().map(|it| (it.output, vec![it.base, it.step])).collect(),
+        _ => Vec::new(),
     }
 }
 
