@@ -34,6 +34,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Collations](collations.md)
 - [Guards that are safe by construction](guards.md)
 - [What a client can change in a guarded query](guard-dependencies.md)
+- [Do the generated tests of access find the release's bugs?](access-generators.md)
 - [One proof that a guard tests its keys](guard-proofs.md)
 - [Deploys that keep open tabs](compatible-deploys.md), with V2, V3 and V6
 - [A further column without rebuilding views](further-columns.md)

@@ -16,7 +16,8 @@ The first fix measured a gap between checks by the timestamps of its commits, so
 
 **Role attributes.** Without the privilege on `pg_authid`, a source saw no row version of a role, and missed a change that was reverted between two checks. Each check now looks
 every reading role up by its name, and compares the backend's count of index scans before and after. An update of the role evicts that cache entry, so a scan reveals it:
-`apply_a_role_attribute_that_is_reverted_between_two_checks`, and the tests of `role_cache.rs`. A reset of the whole cache causes a needless wait.
+`apply_a_role_attribute_that_is_reverted_between_two_checks`, and the tests of `role_cache.rs`. A reset of the whole cache hides such an update, so it causes a wait too. An independent test (T3402)
+measured 0.15 s of suspension for each transaction that created 100 temporary tables, in any database, and none for 20 tables. `GRANT SELECT ON pg_authid` avoids it.
 
 **Still open.** A new backend has no cache, so its first check proves nothing: `report_a_change_that_is_reverted_between_two_sessions`. The change and its reversal must both fall into a handover of under
 2 s. Distrusting every handover would close that, and would make every subscription with a policy resume at each restart of a source. `GRANT SELECT ON pg_authid` closes it too.

@@ -165,9 +165,14 @@ fn fail_an_empty_view_at_the_tick_that_makes_its_policy_fail() {
 
 #[test]
 fn read_no_further_table_for_a_policy_that_fails_only_on_a_claim() {
-    let fixture = create_fixture("team_id = (SELECT team_id FROM users WHERE id = $user::bigint)", QUERIES[0]);
-    let checks = &fixture.application.get_query("main").unwrap().plan.policy_checks;
-    assert!(matches!(&checks[..], [check] if check.list_scans().is_empty()));
+    for policy in [
+        "team_id = (SELECT team_id FROM users WHERE id = $user::bigint)",
+        "team_id = $user::bigint AND (SELECT name FROM users WHERE id = 1 AND team_id = $user::bigint) = 'admin'",
+    ] {
+        let fixture = create_fixture(policy, QUERIES[0]);
+        let checks = &fixture.application.get_query("main").unwrap().plan.policy_checks;
+        assert!(matches!(&checks[..], [check] if check.list_scans().is_empty()), "{policy}");
+    }
 }
 
 #[test]

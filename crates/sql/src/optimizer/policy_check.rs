@@ -172,8 +172,12 @@ impl<'a> CheckBuilder<'a> {
         let (fixed, others): (Vec<_>, Vec<_>) = operands.iter().cloned().partition(|operand| self.is_fixed(operand));
         let row_test = combine_tests(others.iter().map(|operand| self.build_scalar_test(operand)).chain([row_test]));
         let fixed_test = combine_tests(fixed.iter().map(|operand| self.build_scalar_test(operand)));
-        if fixed.is_empty() || row_test.is_none() && (fixed_test.is_none() || fixed.len() == 1) {
-            return row_test.or(fixed_test);
+        // A gate would evaluate the subqueries of an operand whose own test covers the others.
+        if fixed.len() == 1 && combine_tests([fixed_test.clone(), row_test.clone()]) == fixed_test {
+            return fixed_test;
+        }
+        if fixed.is_empty() || row_test.is_none() && fixed_test.is_none() {
+            return row_test;
         }
         let is_decided = if is_disjunction { Scalar::new_or(fixed) } else { Scalar::new_not(Scalar::new_and(fixed)) };
         self.build_branch_test(&is_decided, None, row_test.or(Some(Scalar::new_boolean(false))))
