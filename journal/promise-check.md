@@ -16,7 +16,14 @@ A lossy failover promotes a standby that was stopped seconds earlier. The model 
 | 15; 3, before the wait of guarded queries after a rewind | 6; 1; 5 | 11,404; 394 | 66,180 | 0 | 7 of 7 |
 | 18; 4, at `a1709edb` | 8; 4; 5 | 8,707; 548 | 51,157 | 0 | 10 of 10 |
 | 15; 5, at `a1709edb` | 8; 4; 5 | 8,806; 719 | 51,660 | 0 | 10 of 10 |
+| 15; 3101, at `2514a992` | 5; 3; 4 | 8,986; 461 | 27,095 | 0 | 9 of 9 |
+| 18; 3102, at `2514a992` | 4; 2; 2 | 8,826; 655 | 24,542 | **5 marks were 32 ms late:** [T3103](bugs/T3103-periodic-check-marks-late.md). No wrong row | 8 of 8 |
+| 15; 3102, at `af477037` | 7; 3; 6 | 10,652; 458 | 58,820 | 0 | 9 of 9 |
+| 18; 3101, at `af477037` | 6; 3; 6 | 11,075; 774 | 60,375 | 0 | 9 of 9 |
+| 15; 3103, at `af477037` | 5; 3; 6 | 10,313; 567 | 49,197 | 0 | 9 of 9 |
+| 18; 3103, at `af477037` | 8; 3; 5 | 11,588; 257 | 48,692 | 0 | 9 of 9 |
 
+The last six runs follow the fix of T2301, and needed no change of the checker. Each had `--duration 120 --faults partition:log partition:primary partition:engine partition:gateway lossy_failover lossy_failover kill:primary`.
 The machine was shared. Nearly every commit was within 10 s of some event, so these runs show exactness and staleness well, and the delivery limit poorly.
 The first run failed two new checks for `livejoin.mutations`. Both were wrong: that query reads no copied table, so it needs no reset at a snapshot, and it has the forks in its text, so both resets of a reload are `query_changed`.
 
