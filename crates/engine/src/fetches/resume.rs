@@ -175,15 +175,17 @@ impl Resume {
         fetch: &mut PendingFetch,
     ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
         let current_handle = self.get_current_handle(replica);
-        if self.handle.query_tag != current_handle.query_tag {
-            return Ok((FetchKind::Reset(ResetReason::QueryChanged), None));
-        }
         let is_rewound = self.position < self.resume_version.position;
+        let is_rewound_before_reload = is_rewound && self.position < replica.application.get_schema().complete_position;
+        if self.handle.query_tag != current_handle.query_tag {
+            let reason = if is_rewound_before_reload { ResetReason::Rewind } else { ResetReason::QueryChanged };
+            return Ok((FetchKind::Reset(reason), None));
+        }
         let is_before_copy = self.position < replica.application.get_complete_position(self.plan.fingerprint);
         let is_rewound_before_copy = is_rewound && is_before_copy;
         // Incomplete tables can equal the discarded result by chance, which would not prove that it has survived.
         if is_rewound_before_copy {
-            if self.position < replica.application.get_schema().complete_position {
+            if is_rewound_before_reload {
                 return Ok((FetchKind::Reset(ResetReason::Rewind), None));
             }
             // Only routings are incomplete, so the past result must come from their tables.

@@ -37,8 +37,8 @@ pub(super) struct Subscription {
     /// Every application that the gateway has adopted since this version selects the views of `result` and `guards`.
     /// No result is sent below it.
     pub binding_version: Version,
-    /// Whether the client has been sent a result on this connection. It stays set during a suspension.
-    is_active: bool,
+    /// The version of the last result that the client was sent on this connection. It stays during a suspension.
+    sent_version: Option<Version>,
     pub charge: RequestCharge,
 }
 
@@ -113,7 +113,7 @@ impl Subscription {
             ),
             guards: SmallVec::new(),
             binding_version: services.engines.log.context_version,
-            is_active: false,
+            sent_version: None,
             charge,
         };
         subscription.replace_guards(&mut services.engines, subscriber, &tenant, binding.guards);
@@ -140,6 +140,7 @@ impl Subscription {
         self.charge =
             services.engines.subjects.charge_request(subscriber.connection, byte_count, Some(&self.charge))?;
         let tenant = subscriber.get_tenant(services, &binding.query);
+        let complete_position = services.get_catalog().get_application().get_schema().complete_position;
         let engines = &mut services.engines;
         let old_view = engines.get_view_spec(self.result);
         if *old_view != binding.view {
@@ -148,8 +149,10 @@ impl Subscription {
                 && old_view.parameters == binding.view.parameters;
             let mut start = engines.close_cursor(self.result);
             // The token of a pending subscription may be from the new view already, so the engine judges it.
-            if self.is_active && !is_same_result {
-                start.forced_reset = Some(ResetReason::QueryChanged);
+            if let Some(version) = self.sent_version.filter(|_| !is_same_result) {
+                // The reload after a lossy failover gives every query a new fingerprint.
+                let is_rewound = engines.log.is_discarded_below(version, complete_position);
+                start.forced_reset = Some(if is_rewound { ResetReason::Rewind } else { ResetReason::QueryChanged });
             }
             self.result = engines.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
             self.binding_version = engines.log.context_version;
@@ -170,7 +173,7 @@ impl Subscription {
             return;
         }
         self.binding_version = engines.log.context_version;
-        let (minimum_version, is_active) = (subscriber.version, self.is_active);
+        let (minimum_version, is_active) = (subscriber.version, self.is_active());
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
         let open_guard = |spec| engines.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start);
         let mut old_guards = std::mem::replace(&mut self.guards, specs.into_iter().map(open_guard).collect());
@@ -191,7 +194,7 @@ impl Subscription {
     }
 
     pub fn is_active(&self) -> bool {
-        self.is_active
+        self.sent_version.is_some()
     }
 
     pub fn is_access_controlled(&self) -> bool {
@@ -218,7 +221,7 @@ impl Subscription {
     ///
     /// The guard comes first, because even the failure of a query tells something about its rows.
     pub fn find_error(&self, engines: &Engines, version: Version) -> Option<ClientError> {
-        for guard in self.guards.iter().copied().filter(|&guard| !(self.is_active && engines.is_cursor_idle(guard))) {
+        for guard in self.guards.iter().copied().filter(|&guard| !(self.is_active() && engines.is_cursor_idle(guard))) {
             if let Some(failure) = engines.get_failure(guard) {
                 let outcome =
                     if failure.error.code == error_code::FORBIDDEN { &failure.error.message } else { "failed" };
@@ -227,7 +230,7 @@ impl Subscription {
             }
             let mut is_denied = engines.read_changes(guard, version).1.map(|change| change.row_count == 0);
             // A first result depends only on the guard at its own version.
-            if if self.is_active { is_denied.any(|is_denied| is_denied) } else { is_denied.last() != Some(false) } {
+            if if self.is_active() { is_denied.any(|is_denied| is_denied) } else { is_denied.last() != Some(false) } {
                 let message = format!("the guard of query {:?} returns no row", self.query.name);
                 return Some(ClientError::new(error_code::FORBIDDEN, message));
             }
@@ -328,7 +331,7 @@ impl Subscription {
     /// Records that the client has the result at `version`.
     pub fn consume_changes(&mut self, engines: &mut Engines, version: Version) {
         self.list_cursors().for_each(|cursor| engines.consume_changes(cursor, version));
-        self.is_active = true;
+        self.sent_version = Some(version);
         self.resume_token = None;
     }
 

@@ -29,6 +29,11 @@ impl KnownLog {
         self.timelines.is_discarded(version) || self.timelines.is_timeline_lost(version.timeline)
     }
 
+    /// Returns whether a fork below `position` has discarded `version`.
+    pub fn is_discarded_below(&self, version: Version, position: u64) -> bool {
+        self.timelines.find_discarding_fork(version).is_some_and(|fork| fork.position < position)
+    }
+
     pub(super) fn get_newest_fork(&self) -> Option<Version> {
         self.timelines.get_forks().last().copied()
     }

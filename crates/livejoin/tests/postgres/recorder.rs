@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use livejoin_load::client::{ClientEvent, LiveClient, Outcome};
+use livejoin_load::client::{ClientEvent, LiveClient, Outcome, ResetReason};
 use livejoin_progress::Version;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
@@ -34,6 +34,7 @@ pub struct Recording {
     pub update_count: usize,
     /// Includes the first results that follow an error.
     pub reset_count: usize,
+    reset_reasons: Vec<ResetReason>,
     /// The newest message with which the gateway refused the query because it did not compile, or with `expected_error`.
     pub refusal: Option<String>,
     /// Otherwise a refusal after the first result fails the test.
@@ -88,6 +89,10 @@ impl Recorder {
 
     pub fn get_reset_count(&self) -> usize {
         self.recording.lock().unwrap().reset_count
+    }
+
+    pub fn list_reset_reasons(&self) -> Vec<ResetReason> {
+        self.recording.lock().unwrap().reset_reasons.clone()
     }
 
     pub fn expect_refusal(&self) {
@@ -171,6 +176,9 @@ async fn record_subscription(url: &str, query: &str, recording: &Mutex<Recording
         let is_restarted = subscription.outcome == Outcome::FirstResult && recording.latest.is_some();
         recording.update_count += 1;
         recording.reset_count += usize::from(is_restarted || matches!(subscription.outcome, Outcome::Reset(_)));
+        if let Outcome::Reset(reason) = subscription.outcome {
+            recording.reset_reasons.push(reason);
+        }
         recording.results.push(result.clone());
         recording.latest = Some(result);
     }

@@ -4,6 +4,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
+use livejoin_load::client::ResetReason;
 use livejoin_progress::Version;
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
@@ -13,7 +14,9 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, pause_process, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::own_writes::Mutation;
-use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
+use crate::recorder::{
+    Recorder, create_subscribe_message, exchange_messages, sync_to_version, wait_for_result_position,
+};
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 use crate::url_target::{start_forwarder, start_rewriting_forwarder};
@@ -653,4 +656,26 @@ fn restore_no_revoked_access_during_the_reload_from_a_clone() {
         assert_eq!(cluster.wait_for("the query is answered", || run_query(name).ok())["rows"], json!([]), "{name}");
     }
     recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+}
+
+#[test]
+fn name_the_rewind_in_the_reset_of_a_result_that_showed_a_lost_commit() {
+    let mut database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    let subscribe = |resume| {
+        exchange_messages(&cluster, &[create_subscribe_message(resume)], |response| response["type"] == "subscribed")
+    };
+    let copy = create_disk_copy(&database);
+    database.execute("INSERT INTO items VALUES (1, 1)");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    let lost_response = subscribe(Value::Null);
+    cluster.kill_source(|| {
+        promote_standby(&mut database, copy);
+        database.execute("INSERT INTO items VALUES (2, 1)");
+    });
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    assert_eq!(recorder.list_reset_reasons(), [ResetReason::Rewind]);
+    let token = json!({"handle": lost_response["results"][0]["handle"], "version": lost_response["version"]});
+    assert_eq!(subscribe(token)["results"][0]["reset"], "rewind");
 }
