@@ -53,6 +53,24 @@ Each figure is the median of one cycle of faults, which ends at about that time.
 
 Views now fall between two reconnects, by up to 460. But the return of all tabs takes 10 minutes, and a reconnect came every 4.5, so this run has as many views as that of `540a432`.
 
+## A run of 52 minutes
+
+An optimized build with the fixes of U44, with `--scale 0.005 --duration 3120` and 11 cycles of the same faults from 150 s on, on two cores of a heavily loaded machine. Each deploy added one query.
+None of 21.3M results was wrong. Each figure is the median of the 4.5 minutes that end at about that time.
+
+| | 13 min | 22 | 31 | 40 | 49 | 52 | Levels off |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Engines, disk | 494 | 507 | 533 | 543 | 555 | 557 | Nearly: 1% per cycle, with the engine that restarts |
+| Engines, allocated; resident | 387; 809 | 401; 805 | 409; 868 | 419; 885 | 428; 899 | 429; 868 | **Not shown:** allocations grow by 1% per cycle |
+| Gateways, number of views | 6,720 | 7,038 | 7,317 | 7,321 | 7,314 | 7,357 | Yes, from minute 31 |
+| Log servers, disk; live bytes | 755; 410 | 764; 435 | 810; 442 | 826; 448 | 824; 447 | 830; 441 | Yes, from minute 40 |
+| Log servers, allocated; resident | 229; 702 | 222; 766 | 224; 798 | 221; 806 | 227; 834 | 222; 836 | Allocated does. Resident grows by 1% per cycle |
+| Primaries, allocated; resident | 547; 834 | 556; 878 | 562; 886 | 564; 912 | 566; 924 | 567; 928 | Nearly: allocations grew by 3 MiB per cycle until minute 31, and then by 1 |
+
+So the log's disks are bounded: their growth was dead blocks, which compaction holds at about a quarter of the live bytes. A leak per commit or per fault would grow at a constant rate, and the
+primaries' rate fell to a third, which fits updated rows that are stored uncompressed. The log servers' allocations are constant, so their resident growth is the allocator's. No heap profile was taken, and
+the engines' last 1% per cycle has no known cause.
+
 ## What grows
 
 | Growth | Cause | Bound |
