@@ -18,6 +18,7 @@ The first fix measured a gap between checks by the timestamps of its commits, so
 every reading role up by its name, and compares the backend's count of index scans before and after. An update of the role evicts that cache entry, so a scan reveals it:
 `apply_a_role_attribute_that_is_reverted_between_two_checks`, and the tests of `role_cache.rs`. A reset of the whole cache hides such an update, so it causes a wait too. An independent test (T3402)
 measured 0.15 s of suspension for each transaction that created 100 temporary tables, in any database, and none for 20 tables. `GRANT SELECT ON pg_authid` avoids it.
+Ignoring such a reset would let any large transaction hide a change of a role. The expected failure is `report_no_role_after_a_reset_of_the_cache`.
 
 **Still open.** A new backend has no cache, so its first check proves nothing: `report_a_change_that_is_reverted_between_two_sessions`. The change and its reversal must both fall into a handover of under
 2 s. Distrusting every handover would close that, and would make every subscription with a policy resume at each restart of a source. `GRANT SELECT ON pg_authid` closes it too.

@@ -492,7 +492,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | LEAK3 | fixed | [a long or escaped table name skipped all policies](LEAK3-long-table-name.md) |
 | LEAK4 | fixed | [access continued after a role had lost a schema](LEAK4-schema-usage-not-watched.md) |
 | LEAK5 | fixed | [a function ran without `USAGE` on its schema](LEAK5-function-in-denied-schema.md) |
-| LEAK6 | **partly fixed** | [a reverted policy was never applied](LEAK6-reverted-definition.md) |
+| LEAK6, T3402 | **partly fixed** | [a reverted policy was never applied](LEAK6-reverted-definition.md) |
 | LEAK7 | fixed | [a policy that changed during a copy applied to earlier versions](LEAK7-definition-during-copy.md) |
 | LEAK8, WRONG8 | fixed | [an inlined call had the name, collation and scale of its body](LEAK8-call-keeps-properties-of-its-body.md) |
 | LEAK9, E11, U28 | **partly fixed** | [the checker took a client's choice for a join](LEAK9-client-selects-rows-through-a-subquery.md) |

@@ -25,7 +25,7 @@ has a condition on a claim gets such a check too.
 | T3404: `SELECT s::uuid WHERE s ~ ...` failed, and so did a helper that a view's `CASE` skips | A column's test ignored the conditions of its block, and a nested function kept a check of its own |
 | T3405: a table of memberships was replicated | The check evaluated a subquery only to skip a cast that this subquery has too |
 
-It also showed that a failing element of a claim's array, an invalid `LIKE` pattern in a claim, and a scalar subquery that reads the row of another subquery have no check. They stay open.
+It also showed that a failing element of a claim's array, an invalid `LIKE` pattern in a claim, and a scalar subquery that reads the row of another subquery have no check. They stay open: `fail_for_all_parameters_if_the_pattern_in_a_claim_is_invalid`.
 
 **Still open.** The check covers no failure that depends on a stored value of the restricted row, or of a correlated subquery, as in `team_id IN (SELECT value::int FROM settings ...)`. Only the rows that the query
 selects are read, and a subquery that predicts the failure for all others [took 20 s instead of 0.04 s](N981-failure-test-scans-the-inner-table.md). One that reads only the user's own rows would

@@ -182,3 +182,11 @@ fn fail_for_all_parameters_if_a_policy_fails_on_a_row_of_a_correlated_subquery()
     let error = find_common_error(policy, QUERIES[0], "single");
     assert!(error.is_ok(), "T2701: the status depends on a hidden row: {error:?}");
 }
+
+#[test]
+#[should_panic(expected = "T3403: ")]
+fn fail_for_all_parameters_if_the_pattern_in_a_claim_is_invalid() {
+    // The claim is JSON, so the pattern ends with one backslash.
+    let error = find_common_error("title LIKE $user", QUERIES[0], r"s\\");
+    assert!(error.is_ok(), "T3403: the status depends on a hidden row: {error:?}");
+}

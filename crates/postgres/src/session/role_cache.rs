@@ -86,6 +86,13 @@ mod tests {
         assert_eq!(list_changed_ids(&statements, false), [&[][..], &[2], &[], &[1], &[]]);
     }
 
+    /// The rewrite empties the cache as an overflow of the invalidation queue does, but without a race.
+    #[test]
+    #[should_panic(expected = "T3402: ")]
+    fn report_no_role_after_a_reset_of_the_cache() {
+        assert!(list_changed_ids(&["VACUUM FULL pg_authid"], false)[0].is_empty(), "T3402: a reset counts as a change");
+    }
+
     #[test]
     #[should_panic(expected = "LEAK6: ")]
     fn report_a_change_that_is_reverted_between_two_sessions() {
