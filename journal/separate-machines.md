@@ -43,7 +43,7 @@ A is one run, so the steps that may collapse come last. All steps were first reh
 
 ## A: the result
 
-[The figures](../docs/benchmarks/machines.md#the-peak-in-three-zones) are of one run, for which the machines were held for 43 minutes. Nothing collapsed, no node crashed, and no result was wrong. A silent engine machine
+[The figures](#a-the-figures) are of one run, for which the machines were held for 43 minutes. Nothing collapsed, no node crashed, and no result was wrong. A silent engine machine
 costs 0.83 s, where `3cc3b16` took 18 s on half as many engines. **The engines' upgrade, the deploy and the lost zone miss their limits.** The causes below come from metrics and logs; none was tested by a change.
 
 | Observation | Cause | Next step |
@@ -61,6 +61,49 @@ The sizing held. The fullest log server had 14 GiB, a primary 25.8 of 31 GiB, an
 **Wrong guess:** that a restarted engine is ready before it has its partitions. It had adopted 2,709 inputs from its disk, and was loading those of the next draining machine.
 
 **A mistake in the run:** the first attempt to stop the upgrade signalled nothing, so two more machines were upgraded. Finalization was rehearsed only at a small scale.
+
+## A: the figures
+
+`1341d35` ran the whole peak for 35 minutes: 161M rows, 400,000 sockets, 2M subscriptions and 60,000 commits/s, with default settings and the simulated primary.
+**Of 2.6 billion results none was wrong, and there was no lost commit, missing delivery or reset.** Another 90, after the zone's return, could not be compared.
+
+```sh
+scripts/operate_machine.py start cluster.json HOST --binary livejoin --directory DIR       # on each machine; later with `upgrade`
+livejoin bench --scale 1 --seed 421 --duration 2400 --warmup 40 --cluster cluster.json --worker-count 40 --series series.jsonl \
+  --fault 70s:external:engine-16,engine-17 --fault 190s:reconnect --fault 250s:external    # SIGUSR1 ended it
+scripts/summarize_faults.py report.json steps.txt 0
+```
+
+Each latency is timed on one clock, so it has no clock error. The machines' clocks, which only date the steps, were within 76 ms of the coordinator's.
+The steps ran in this order. A delivery counts from its commit's arrival, and misses are bold.
+
+| Step | Limit | Slowest delivery | Slowest commit | Slowest first result | Lowest standby share |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Healthy, for 69 s | 2 s | 0.52 s | 0.48 s | 0.87 s | 0.999 |
+| A machine with 2 engines is cut off for 42 s | 2 s | 0.83 s | 0.30 s | 0.85 s | 0.82 |
+| It returns | 2 s | 1.1 s | 0.28 s | 2.9 s | 0.98 |
+| All tabs reconnect | | 10.1 s | 4.5 s, with up to 4.3 s in the generator | 10.8 s | 0.40 |
+| Upgrade of the log servers, in 22 s | 2 s | 0.44 s | 0.17 s | 0.86 s | 1.00 |
+| Of the primaries, in 520 s, and meanwhile of the gateways, in 267 s | 2 s | 0.73 s | 0.62 s | 2.5 s | 0.84 |
+| Of the engines: **9 of 12 machines in 15 minutes** | 2 s | **2.8 s** | 0.75 s | 3.7 s | 0.79 |
+| A deploy reads a further column of 40M rows | 2 s | **25 s** | 0.25 s | 26 s | 0.69 |
+| A zone loses 2% of the packets that it sends, for 48 s | | 1.2 s | 0.69 s | 1.6 s | 1.00 |
+| That zone, with the log's leader and the active primary, is cut off for 170 s | 10 s; commits 2 s | **11.7 s** | 1.7 s | 33 s | 0.34 |
+| It returns | 2 s | **2.1 s** | 0.38 s | 19 s | 0.83 |
+
+- **The upgrade** was to a build with [another protocol version](../experiments/next-release.patch), and disconnected no tab. It restarted both nodes of a machine together, and waited only for their role's
+  `/readyz`, so it was harsher than [the guide's](../docs/guide/upgrades.md#rolling-upgrade). It was stopped to leave time for the other steps, which ran with both builds, and was not finalized. Seven of the engines' 931 seconds had a delivery over 2 s.
+- **The deploy** delayed some unchanged queries by over 2 s in 41 seconds. The standby share was back at 0.99 after 150 s.
+- **Without the zone,** 135,000 tabs resumed, and from 15 s on no delivery took over 1.8 s. New tabs waited for the lost gateways throughout, since there was no load balancer. The standby share had reached 0.89 at the end.
+
+| While healthy | At the start | After the upgrade and the deploy |
+| --- | ---: | ---: |
+| Delivery p50; p99, as the medians of each second's | 3.6; 53 ms | 6.4; 70 ms |
+| Service cores | 24.1 | 30.0 |
+| Service memory | 60 GiB | 92 GiB |
+| `cross_zone_bytes_per_s` | 133 MB/s | 143 MB/s |
+
+The bulk load took 208 s. Tabs received 48.9 MB/s over the whole run.
 
 ## B: the result
 

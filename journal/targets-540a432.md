@@ -13,12 +13,12 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 | A busy engine pauses | 2 s | 38 s | 2.5 s, and 0.47 s for the other engine's tabs, with a share of 0.41. On an overloaded machine 25 and 30 s, against the release's 20 to 21 | **Missed** | 4 with `--duration 35`, idle, one run | `9129bf6`; `c2a5929` |
 | All engines restart | 12 s | 23 s | 27, 32 s, against 25, 37, 21 | **Missed** | 5, shortened, overloaded | `c2a5929` |
 | A zone freezes: tabs; commits | 10 s; 2 s | 31 s; 5.2 s | 7.6, 6.5, 8.2 s; 1.0 to 1.1 s. A zone that is cut off at the peak: 11.7 s; 1.7 s | Met; **missed** at the peak | 6, idle*; separate machines | `67f678b`; `1341d35` |
-| An engine machine is cut off | 2 s | 18 s | 0.83 s | Met | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| An engine machine is cut off | 2 s | 18 s | 0.83 s | Met | [Separate machines](separate-machines.md#a-the-figures), one run | `1341d35` |
 | Current after a surge of commits | 20 s | Collapses | 11.6 s, with a share of 0.66. That the surge is twice the capacity is an estimate | Met in one run, but for the share | `commit-surge`, idle* | `9129bf6` |
 | Of churn | 20 s | | 6.2 s | Only at scale 0.02; not repeated | [Admission](admission.md), shared | Before `9eaffe3` |
 | Every node restarts in turn | 2 s | 3.9 s | 381, 635, 901 ms | Met | `rolling-restart`, idle* | `67f678b` |
 | Every node is replaced by another build | 2 s | An outage | 2.5 s at scale 0.1, mostly a commit's wait, beside two bulk loads. At the peak 2.8 s, and only 9 of 12 engine machines in 15 minutes | **Missed** | `upgrade`, idle*, one run; separate machines | `9129bf6`; `1341d35` |
-| A deploy reads a further column | 2 s | 6.2 s | 25 s for 40M rows at the peak; 10M rows were not run | **Missed** | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| A deploy reads a further column | 2 s | 6.2 s | 25 s for 40M rows at the peak; 10M rows were not run | **Missed** | [Separate machines](separate-machines.md#a-the-figures), one run | `1341d35` |
 | Commits/s on 10M rows: boards; normalized | 60,000; 50,000 | 41,000; 16,000 | 26,300, where the release had 16,400; 17,100 on 5.7M rows | **Missed** | [Separate machines](../docs/benchmarks/machines.md), one run | `02de1ea` |
 | `drain_ratio` | 0.6 | 1.04, 1.04, 1.13 | 0.47, 0.29, 0.49 | Met | 8, idle | `5293dd5` |
 | `copy_ratio` | 4 | 10.4, 11.1, 10.4 | 2.5, 2.3, 2.7 | Met | 8, idle | `5293dd5` |
@@ -32,7 +32,7 @@ such a figure shows no gain. No run had a wrong result. The numbered commands ar
 | `service_memory_bytes` | 0.8x | 30.7, 30.2, 30.9 GiB | 31.0, 30.9, 30.7 GiB | **Missed** | 7, idle | `9129bf6` |
 | `message_bytes_per_s` | 0.33x | 156, 154, 128 MB/s | 47.9, 47.3, 47.2 MB/s: 0.31x | Met | 7, idle | `9129bf6` |
 | `open_tabs_s` | 0.5x | 41, 44, 38 s | 42, 48, 60 s | **Missed** | 7, idle | `9129bf6` |
-| `cross_zone_bytes_per_s` | Report it | | 133 MB/s at the peak | | [Separate machines](../docs/benchmarks/machines.md), one run | `1341d35` |
+| `cross_zone_bytes_per_s` | Report it | | 133 MB/s at the peak | | [Separate machines](separate-machines.md#a-the-figures), one run | `1341d35` |
 | Cores of 64 engines and 64 gateways | 0.6x | 10.1, 10.2, 9.7 | 9.3, 9.4, 9.4: 0.92x | **Missed** | `quarter-64-nodes`, idle* | `9129bf6` |
 | The scale that is held | 2 | 1 | 1. Scale 2 was not run, since scale 1 keeps the machine 87% busy | Not shown | 7, idle | `9129bf6` |
 | Normalized schema: engine cores; disk | 1.8x | 3.2x; 3.7x | 1.7 to 3x; 2x. A run of `9129bf6` exceeded its timeout of 100 s | **Missed** | 7 with `--schema normalized`, shared | `a79b1e2` |

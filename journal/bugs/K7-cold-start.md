@@ -3,7 +3,7 @@
 **Found by** [the check of the guarantees](../promise-check.md).
 
 **Symptom.** After all machines lost power, the first commit took 33 to 38 s at 17M rows, at `8fbafc3`. By extrapolation it takes
-2.4 minutes at peak, against a limit of 60 s.
+2.4 minutes at peak, against a limit of 60 s. Runs at full size took [121 s](../full-size.md) and [107 s](../full-size-verification.md).
 
 **Cause.** The simulated primary keeps its rows only in memory, and [loads all of them](../row-store.md#loading-after-a-cold-start) before it commits.
 
