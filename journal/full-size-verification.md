@@ -54,7 +54,7 @@ Shares are of the machines of the limiting role, over the whole phase. Time on d
 | --- | --- | --- | --- | --- | --- |
 | Bulk load | 187 s | 176 s: the primary sends 58 GB through a tunnel of 330 MB/s | Not analyzed | Primaries: 33; 21; 1; 45% | All wait for the primary's link |
 | Opening 2M subscriptions | **22 s** | 4.3 s: 2.07M views and standbys at 50 µs, on 24 event loops | 10; 18; 22 s. 99% of the standbys: 63 s | Engines: 37; 36; 9; 16% | No long tail. Event loops ran 74% of the time, and waited 18% for a core |
-| Steady state, per delivery | p50 6.8 ms, p99 98 ms; 10.3 engine and 6.4 gateway cores | One round trip of 2 to 5 ms; 1.1 and 2.9 cores | Medians of each second's figures | Engines: 18; 16; 8; 57% | Probably the host, which took half of the log leader's, an engine's and a gateway's machine. In later minutes, p99 was 28 to 57 ms |
+| Steady state, per delivery | p50 6.8 ms, p99 98 ms; 10.3 engine and 6.4 gateway cores | One round trip of 2 to 5 ms; 1.1 and 2.9 cores | Medians of each second's figures | Engines: 18; 16; 8; 57% | Probably the host, which took half of the log leader's, an engine's and a gateway's machine. From 325 s on, p99 was 28 to 57 ms |
 | All engines restart | **23 s** | 3.3 s: 1 s, and 1.07M served views | 11; 19; 23 s. 99% of the standbys: 69 s | Engines: 41; 36; 2; 17% | No long tail. Event loops ran 76% and waited 20%, at 60,000 views per second in all. No input was loaded |
 | A further column | 60 s | 8 s: 24 GB through the tunnels of nine log servers | Engines: 47; 54; 60 s | Engines: 44; 29; 4; 23% | Probably more work: the last two share a machine, with 1,758 inputs against a mean of 1,667 |
 | A zone is cut off | 6.0 s | About 5 s: a tab's heartbeat interval | Disconnected tabs: about 4; 6; 6 s | Gateways: 20; 30; 7; 43% | They wait for their own heartbeat timeout |
@@ -124,4 +124,4 @@ None of these broke a promise in these runs.
 ## What stands in the way
 
 **The engines' time per view** has not changed since [the last run](full-size-after-speed.md#what-stands-in-the-way), which lists its parts. That run blamed slower machines for a part of its 27 s.
-This restart lost only 2% to the host and still took 23 s, so the rest is the code's. At 170 µs per view, the upgrade would take about 25 minutes.
+This restart lost only 2% to the host and still took 23 s, so the rest is the code's. At 170 µs per view, the upgrade would take an estimated 25 minutes.
