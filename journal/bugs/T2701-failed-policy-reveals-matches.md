@@ -34,4 +34,5 @@ be cheap, but would replicate a table of memberships that the query confines, fo
 **Test.** `failed_policies.rs` in `dataflow`.
 
 **Cost.** Each view evaluates a cast of its claims once more, and holds a second copy of such a subquery. A user whose policy can fail now also gets the error where PostgreSQL skips the
-failing part, as for `is_public OR ...` on public rows, or on an empty table.
+failing part, as for `is_public OR ...` on public rows, or on an empty table. That differs from PostgreSQL's result, so it stays open as the remainder of T3404. The expected failure is
+`answer_if_no_row_reaches_the_failing_part_of_a_policy`.

@@ -190,3 +190,13 @@ fn fail_for_all_parameters_if_the_pattern_in_a_claim_is_invalid() {
     let error = find_common_error("title LIKE $user", QUERIES[0], r"s\\");
     assert!(error.is_ok(), "T3403: the status depends on a hidden row: {error:?}");
 }
+
+#[test]
+#[should_panic(expected = "T3404: ")]
+fn answer_if_no_row_reaches_the_failing_part_of_a_policy() {
+    // No issue has a negative priority, so PostgreSQL never evaluates the scalar subquery.
+    let policy = "team_id IN (SELECT team_id FROM users WHERE name = $user)
+        OR (priority < 0 AND team_id = (SELECT team_id FROM users WHERE name = $user))";
+    assert_eq!(find_common_error(policy, QUERIES[0], "single"), Ok(None));
+    assert_eq!(find_common_error(policy, QUERIES[0], "double"), Ok(None), "T3404: the policy check fails the view");
+}
