@@ -168,7 +168,8 @@ impl Cluster {
             Role::Primary if config.upstream == Upstream::Postgres => {
                 let directory = Variant::default().create_upstream_source(config.partition_count);
                 // The low limits make transactions of a few rows count as large.
-                let transaction_bytes_max = [300, 1000, 64 << 20][seed as usize % 3];
+                let transaction_bytes_max =
+                    config.transaction_bytes_max.unwrap_or([300, 1000, 64 << 20][seed as usize % 3]);
                 let disk = Box::new(host.disk.clone());
                 let source_config =
                     SimulatedSourceConfig { name, log_servers, seed, directory, transaction_bytes_max, disk };

@@ -56,6 +56,8 @@ pub struct SimulationConfig {
     pub standby_interval: Duration,
     /// The memory of the concurrent evaluations of resumes.
     pub resume_bytes_max: Option<usize>,
+    /// That of a PostgreSQL source. With `None`, the seed of each process selects it.
+    pub transaction_bytes_max: Option<usize>,
     /// The pool of the engines that start from now on, which they share. If absent, each has the default pool.
     pub engine_memory_pool: Option<MemoryPool>,
     /// The probability that an engine starts without a store.
@@ -99,6 +101,7 @@ impl Default for SimulationConfig {
             history_bytes_max: 256 << 20,
             unwritten_bytes_max: None,
             resume_bytes_max: None,
+            transaction_bytes_max: None,
             engine_memory_pool: None,
             pending_bytes_max: 256 << 20,
             standby_interval: livejoin_engine::STANDBY_INTERVAL,
@@ -149,6 +152,7 @@ impl SimulationConfig {
             history_bytes_max: choose_value(random, &[500, 5000, default.history_bytes_max]),
             unwritten_bytes_max: None,
             resume_bytes_max: None,
+            transaction_bytes_max: None,
             engine_memory_pool: None,
             pending_bytes_max: choose_value(random, &[1000, 10_000, default.pending_bytes_max]),
             in_memory_probability: default.in_memory_probability,

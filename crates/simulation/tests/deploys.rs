@@ -489,3 +489,42 @@ fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() 
     simulation.verify_convergence();
     assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
 }
+
+/// Commits a backlog during the copy for a deploy. Returns whether the deploy precedes the end of that backlog.
+fn is_deployed_within_backlog(has_large_transactions: bool) -> bool {
+    let mut simulation = start_with_stored_issues(Upstream::Postgres, 200);
+    simulation.cluster.config.transaction_bytes_max = Some(if has_large_transactions { 1000 } else { 64 << 20 });
+    simulation.cluster.crash_process(simulation.cluster.list_nodes(Role::Primary).start, false);
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    let is_deployed = |it: &Simulation| it.history.get_head().deployment.variant == Variant::ALL_CHANGES;
+    deploy_further_column(&mut simulation);
+    simulation.run_for(SECOND / 3);
+    assert!(!is_deployed(&simulation), "the copy has ended before the backlog");
+    let record_count = simulation.history.records.len();
+    let inserts = Vec::from_iter((1000..1020).map(|id| create_issue(id, 7)));
+    let deletes = Vec::from_iter((1000..1020).map(|id| Operation::create_delete(Table::Issues, -id)));
+    for _ in 0..250 {
+        simulation.cluster.postgres.commit_operations(&inserts);
+        simulation.cluster.postgres.commit_operations(&deletes);
+    }
+    let backlog_end_lsn = simulation.cluster.postgres.get_wal().get_end_lsn();
+    simulation.run_until_satisfied(|it| (!is_deployed(it)).then(|| "the deploy is pending".to_owned()));
+    let history = &simulation.history;
+    let has_waiting_table = history.records[record_count..].iter().any(|it| it.deployment.has_waiting_table);
+    assert_eq!(has_waiting_table, has_large_transactions);
+    let deployed_lsn = history.commits[history.get_head().commit].upstream_commit.as_ref().unwrap().end_lsn;
+    simulation.verify_convergence();
+    deployed_lsn < backlog_end_lsn
+}
+
+#[test]
+fn deploy_within_a_backlog_of_buffered_transactions() {
+    assert!(is_deployed_within_backlog(false));
+}
+
+#[test]
+#[should_panic(expected = "T3104: a deploy waits for the end of a backlog of large transactions")]
+fn deploy_within_a_backlog_of_large_transactions() {
+    assert!(is_deployed_within_backlog(true), "T3104: a deploy waits for the end of a backlog of large transactions");
+}
