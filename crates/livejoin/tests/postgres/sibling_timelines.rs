@@ -58,6 +58,31 @@ fn restore_no_deleted_row_from_another_host_with_the_same_timeline_id() {
 }
 
 #[test]
+fn return_to_the_followed_host_although_a_refused_one_precedes_it() {
+    let siblings = start_siblings();
+    let [other, followed] = &siblings;
+    // With this slot and the longer WAL, only the stream shows that the other host lacks the log's commits.
+    other.execute("CREATE PUBLICATION livejoin FOR TABLE items");
+    other.execute("SELECT pg_create_logical_replication_slot('livejoin', 'pgoutput')");
+    insert_row(&other.server, 9, 4 << 20);
+    other.server.stop("fast");
+    let cluster = Cluster::start(&build_url(&siblings), QUERY, SMALL_CLUSTER);
+    followed.execute("DELETE FROM items");
+    assert_eq!(insert_row(&followed.server, 2, 0).query_rows(&cluster), json!([[2]]));
+    let recorder = Recorder::start(&cluster);
+    followed.server.stop("fast");
+    other.server.resume();
+    cluster.wait_until("the source has refused the other host", || {
+        cluster.read_file("up.log").contains("has the same timeline")
+    });
+    followed.server.resume();
+    insert_row(&followed.server, 3, 0);
+    recorder.wait_for_rows(&cluster, &query_rows(&mut followed.server.connect(), QUERY));
+    recorder.check_rows(|rows| assert_eq!(rows[0], ["2"]));
+    assert_eq!(recorder.get_reset_count(), 0);
+}
+
+#[test]
 fn reload_from_the_same_server_through_another_host_after_the_loss_of_the_slot() {
     let database = Database::start(SCHEMA);
     let closed_port = ReservedPort::reserve(0).unwrap();

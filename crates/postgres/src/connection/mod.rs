@@ -63,7 +63,7 @@ const UNCONVERTED_SQL: &str = "SET client_encoding = SQL_ASCII";
 #[derive(Clone)]
 pub struct PostgresUrl {
     text: String,
-    host_delays: startup::HostDelays,
+    host_states: Arc<std::sync::Mutex<startup::HostStates>>,
 }
 
 impl PostgresUrl {
@@ -77,7 +77,7 @@ impl FromStr for PostgresUrl {
     type Err = std::convert::Infallible;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(Self { text: text.to_owned(), host_delays: Default::default() })
+        Ok(Self { text: text.to_owned(), host_states: Default::default() })
     }
 }
 
@@ -98,6 +98,8 @@ pub(crate) struct Connection {
     wire: Wire,
     url: PostgresUrl,
     host_choice: HostChoice,
+    /// The index of the connected host in `url`.
+    host_index: usize,
     /// Why the earlier hosts of `url` were skipped, as far as they have responded. `None` if `url` has one host.
     skipped_host_error: Option<SourceError>,
     /// `None` until the connection is set up.
@@ -166,6 +168,12 @@ impl Connection {
         })
     }
 
+    /// While `is_refused` holds, new connections prefer every other host of the URL to this connection's.
+    pub fn set_host_refused(&self, is_refused: bool) {
+        let indexes = &mut self.url.host_states.lock().expect("no holder panics").refused_indexes;
+        _ = if is_refused { indexes.insert(self.host_index) } else { indexes.remove(&self.host_index) };
+    }
+
     async fn open(url: &PostgresUrl, application_name: &str, replication_mode: &str) -> Result<Self> {
         let parameters = Parameters::parse(&url.text, |name| std::env::var(name).ok())
             .map_err(|cause| SourceError::Setup(format!("invalid connection parameters for PostgreSQL: {cause}")))?;
@@ -174,12 +182,13 @@ impl Connection {
         let settings = settings.map(|(name, value)| (name, value.to_owned()));
         let has_several_hosts = parameters.hosts.len() > 1;
         let mut hosts = Vec::from_iter(parameters.hosts.iter().map(|host| format!("{}:{}", host.address, host.port)));
-        let session = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
+        let session = startup::open_session(Arc::new(parameters), &settings, &url.host_states).await;
         let (wire, host_index, skipped_host_errors) = session.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,
             url: url.clone(),
             host_choice: HostChoice { connected_host: hosts.remove(host_index), other_hosts: hosts },
+            host_index,
             skipped_host_error: has_several_hosts.then_some(SourceError::Setup(skipped_host_errors)),
             backend_pid: None,
             confirmation: Confirmation::new(url, application_name),

@@ -1,6 +1,6 @@
 //! Opens a session: chooses the host, negotiates TLS, and authenticates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,8 +32,15 @@ const TCP_USER_TIMEOUT_MS: u32 = 15_000;
 const SILENT_HOST_DELAY: Duration = Duration::from_millis(250);
 const FAILED_HOST_DELAY: Duration = Duration::from_millis(750);
 
-/// That delay, by the index of each host whose last connection attempt has failed.
-pub(super) type HostDelays = Arc<Mutex<BTreeMap<usize, Duration>>>;
+/// What earlier connections have shown about the hosts of one URL, by their indexes.
+#[derive(Default)]
+pub(super) struct HostStates {
+    /// That delay, for each host whose last connection attempt has failed.
+    delays: BTreeMap<usize, Duration>,
+    /// The hosts from which the source has refused to reload. They are used only if no other host accepts a session. A failed
+    /// attempt removes a host, since it may be rebuilt as a standby, and then be promoted.
+    pub refused_indexes: BTreeSet<usize>,
+}
 
 /// Tries each host in order. `settings` are sent with the startup message. Also returns the index of the host, and the errors of
 /// the skipped ones.
@@ -42,14 +49,19 @@ pub(super) type HostDelays = Arc<Mutex<BTreeMap<usize, Duration>>>;
 pub(super) async fn open_session(
     parameters: Arc<Parameters>,
     settings: &[(&'static str, String)],
-    host_delays: &HostDelays,
+    host_states: &Arc<Mutex<HostStates>>,
 ) -> Result<(Wire, usize, String)> {
     let mut errors = Vec::new();
     let mut deferred_attempts = Vec::new();
+    let mut refused_session = None;
+    let lock_states = || host_states.lock().expect("no holder panics");
     for index in 0..parameters.hosts.len() {
-        let delay = host_delays.lock().expect("no holder panics").get(&index).copied().unwrap_or(Duration::MAX);
-        let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), host_delays.clone()));
+        let delay = lock_states().delays.get(&index).copied().unwrap_or(Duration::MAX);
+        let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), host_states.clone()));
         match tokio::time::timeout(delay, &mut attempt).await.ok().transpose()? {
+            Some(Ok(wire)) if lock_states().refused_indexes.contains(&index) => {
+                refused_session.get_or_insert((wire, index));
+            }
             Some(Ok(wire)) => return Ok((wire, index, errors.join("\n"))),
             Some(Err(error)) => errors.push(error),
             None => deferred_attempts.push((index, attempt)),
@@ -61,14 +73,15 @@ pub(super) async fn open_session(
             Err(error) => errors.push(error),
         }
     }
-    bail!(errors.join("\n"))
+    let Some((wire, index)) = refused_session else { bail!(errors.join("\n")) };
+    Ok((wire, index, errors.join("\n")))
 }
 
 async fn try_host(
     parameters: Arc<Parameters>,
     index: usize,
     settings: Vec<(&'static str, String)>,
-    host_delays: HostDelays,
+    host_states: Arc<Mutex<HostStates>>,
 ) -> Result<Wire, String> {
     let timeout = match parameters.get_integer("connect_timeout", CONNECT_TIMEOUT_S) {
         0 => Duration::MAX,
@@ -77,13 +90,16 @@ async fn try_host(
     let host = &parameters.hosts[index];
     let startup = Startup { parameters: &parameters, host, settings: &settings };
     let result = tokio::time::timeout(timeout, startup.try_tls_modes()).await;
-    let mut host_delays = host_delays.lock().expect("no holder panics");
+    let mut states = host_states.lock().expect("no holder panics");
     match result {
-        Ok(Ok(_)) => host_delays.remove(&index),
-        Ok(Err(_)) => host_delays.insert(index, FAILED_HOST_DELAY),
-        Err(_) => host_delays.insert(index, SILENT_HOST_DELAY),
+        Ok(Ok(_)) => states.delays.remove(&index),
+        Ok(Err(_)) => states.delays.insert(index, FAILED_HOST_DELAY),
+        Err(_) => states.delays.insert(index, SILENT_HOST_DELAY),
     };
     let result = result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
+    if result.is_err() {
+        states.refused_indexes.remove(&index);
+    }
     result.map_err(|error| format!("cannot connect to {}, port {}: {error:#}", host.address, host.port))
 }
 
@@ -289,7 +305,7 @@ mod tests {
         let server = TestPostgres::start();
         let mut parameters = Parameters::parse(&server.get_url().replace("127.0.0.1", "db"), |_| None).unwrap();
         parameters.hosts[0].address = "127.0.0.1".to_owned();
-        let connect = async { open_session(Arc::new(parameters), &[], &HostDelays::default()).await.map(drop) };
+        let connect = async { open_session(Arc::new(parameters), &[], &Arc::default()).await.map(drop) };
         let message = livejoin_runtime::block_on_local(connect).unwrap_err().to_string();
         assert!(message.contains("the server has no TLS") && message.contains("sslmode=disable"), "{message}");
     }

@@ -85,6 +85,8 @@ struct Retry {
     reload: Option<Reload>,
     /// The run of the last session's server.
     server_start_us: i64,
+    /// Whether `check_reload_host` has refused that server, so that `reload` does not apply to the next one.
+    is_host_refused: bool,
     /// Whether the session has read no `WalProof` of a new run, since it expected to resume.
     is_proof_postponed: bool,
     /// The end of the WAL when the session connected. Continuity is checked against it alone, since the WAL of a restored
@@ -144,7 +146,8 @@ async fn run_session(handle: &SourceHandle, config: &SessionConfig, retry: &mut 
     let target = Target::read(&mut control).await?;
     if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
         // The slot of the former run shows nothing about this one.
-        retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
+        let was_host_refused = std::mem::take(&mut retry.is_host_refused);
+        retry.reload = retry.reload.take().filter(|_| !was_host_refused).map(|reload| Reload::new(reload.message));
         retry.shadowing = ShadowingCheck::default();
     }
     let replication = open_replication(handle, &config.url, &target, &application_name, slot.as_ref(), retry);
@@ -251,6 +254,7 @@ async fn replicate_tables(
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
     let (compiled, guard, proof) = match proof {
         Ok(proof) => {
+            session.replication.set_host_refused(false);
             guard.prepare_statement(&mut session.control).await?;
             (compiled, guard, Some(proof))
         }
@@ -258,7 +262,10 @@ async fn replicate_tables(
         Err(reload) if retry.is_proof_postponed => return Err(reload.into()),
         Err(mut reload) => {
             let hosts = session.replication.get_host_choice().clone();
-            handle.call(move |ingest| ingest.check_reload_host(server, &hosts, wal_proof)).await??;
+            let host_check = handle.call(move |ingest| ingest.check_reload_host(server, &hosts, wal_proof)).await?;
+            retry.is_host_refused = host_check.is_err();
+            session.replication.set_host_refused(retry.is_host_refused);
+            host_check?;
             reload.suggests_loss |= retry.reload.as_ref().is_some_and(|earlier| earlier.suggests_loss);
             let mut mapping = compiled.current;
             let mut unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await;
