@@ -4,22 +4,24 @@
 
 ## Bugs
 
-"Fixed" means that the bug's script holds, unadapted, and that a test covers it. All 58 scripts of LEAK, WRONG and PG held on a development build of `f1d7914d`. At `07bf9623`, 59 scripts of LEAK, WRONG, PG and TIME held; one needs PostgreSQL 17, one could not start its database, and one of TIME was stopped before its end. The 17 of PG held on PostgreSQL 15 and 18 at `a1709edb`,
-the 21 of TOOL at `bf01a3ef`, and the 6 of MEM shortly before `392deaf4`. The others were run by the authors of the fixes. The new tests of the engines' memory were not run against the unfixed code.
+"Fixed" means that the bug's script holds, and that a test covers it. [The last runs of the scripts](#the-scripts) are below. The new tests of the engines' memory, of T1501 and of T2203 were not run against the unfixed code.
+The testers' finds are in the next section.
 
 | Family | Fixed | Fixed, with a narrow remainder in the [known issues](../docs/known-issues.md) | Open |
 | --- | --- | --- | --- |
-| Leaks | LEAK1 to 5, 7 to 10, 12 to 15; U7, U20, U25, U27, N1101, N1102, E3 | LEAK6, LEAK11, U28, U29, E11 | |
-| Wrong answers | WRONG1 to 11; E6, N1410, T1704; U5, by its documentation | | A16b, A17, N302, U10 |
-| Memory | MEM1 to 6, J1 to J3, U35, U37, U44, U45. U36 by its peak of 294 MiB, not in a cgroup. U24's cause, without a test of its own | U19, U38 | |
-| Source | PG2 to 10, PG13; H23, N151, U18, U40, U43, U80, D2 | PG1, PG11, H24. N91, N22, K19, N874 and U21 cause no reset now, but still a copy | PG12, D4, N25, N562 |
-| Time limits | TIME1, 2, 4 to 6, 8, 9; U49, U50, U56, N200, N831, N852 | O1, N522, N761, TIME3 | Improved, but beyond their limits: TIME7, TIME10, U47, U48. Not attempted: C5, Q, U55, N471, N920 |
+| Leaks | LEAK1 to 5, 7 to 15; U7, U20, U25, U27, N1101, N1102, E3; T3001, T3002, T3101, T3301 | LEAK6, U28, U29, E11 | |
+| Wrong answers | WRONG1 to 11; E6, N1410, T1704, T3003, T3501; U5, by its documentation | | A16b and N302, which each have one design left that nobody has tried |
+| Memory | MEM1 to 6, J1 to J3, U35, U36, U37, U44, U45. U24's cause, without a test of its own | U19, U38 | |
+| Source | PG2 to 10, PG13; H23, N151, U18, U40, U43, U80, D2 | PG1, PG11, H24. N91, N22, K19, N874 and U21 cause no reset now, but still a copy | PG12, D4, N25, N562, T3102 to T3104 |
+| Time limits | TIME2, 4 to 6, 8, 9; U49, U50, U56, N200, N831, T3302, T3303 | TIME1, TIME3, O1, N522, N761, N852 | Improved, but beyond their limits: TIME7, TIME10, U47, U48. Not attempted: C5, Q, U55, N471, N920, K7, S12. TIME11 shows only in the simulation; a cap on moves did not fix it |
 | The log's disks | N811, N942, N943, L15, L16 | N103, before `finalize-upgrade` | N102 |
-| Tools | TOOL1 to 26; [the contradictions](contradictions.md) | U22: a claim that no query reads | U58 has no fix without a trigger in the database |
+| Tools | TOOL1 to 26, T3004; [the contradictions](contradictions.md) | U22: a claim that no query reads | O17, N941 |
+| Weakened checks | F1, U62, U68, U69, U72, U73, U79 | U61: see below | |
 
-Given up: [U13](bugs/U13-old-client-gets-rewound.md), since no server can change what an old client does with an unknown code.
+Given up, each with its argument: [U10](bugs/U10-combining-marks-under-icu.md), [A17](bugs/A17-restore-lowers-versions.md), [U13](bugs/U13-old-client-gets-rewound.md) and [H20](bugs/H20-restart-while-a-voter-is-down.md).
 
-No expected failure shows the CPU time that remains of TIME7, TIME10 and U47.
+U47 has no expected failure. TIME3 shares that of T2002, and U55's shows only the tenant's own delay. `scripts/find-planted-bugs` found all 29 at `4ea3c34a`, once the patch of `commit-on-some-shards` also
+removed the leader's own check, which had masked it. Two patches were ported after that run.
 
 ## Testers
 
@@ -27,14 +29,14 @@ Each was an independent model with its own checker. The first three tested the r
 
 | Part | Record | Fixed finds | Open finds |
 | --- | --- | --- | --- |
-| The core, under faults | 33M results, no wrong row | T1, T3 to T7. With a remainder: T2 | |
+| The core, under faults | 33M results, no wrong row | T1, T3, T5 to T7. With remainders: T2, T4 | |
 | Connectors and clients | 711,000 results on PostgreSQL 15 and 18, no wrong row | T101 to T106 | |
 | The operator's tools | 354,000 results | T201 to T204 | |
 | The fixes of clients and confirmations | | T301 to T304. With a remainder: T305 | |
 | The fixes of access: reading hidden rows | | T401 to T409 | |
 | The fixes of the source's waits and copies | 200,000 results | T501 to T504 | |
 | The fixes of memory | 42,000 results, no wrong row | T602 to T604. With a remainder: T601 | |
-| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701 to T703, T705 | T704 |
+| The second fixes of guards and clients | 240 comparisons of `check`; 38,450 results | T701 to T705 | |
 | The fixes of locks, leases and T5 | 4,200 commits on PostgreSQL 15 and 18; 6,573 commits under clean stops, none lost | T801 | T802, a variant of H20 |
 | The last fixes of access, for 5 minutes | 160 comparisons of `check` | T903. With remainders: T901, T902 | |
 | The fixes of T601 to T604, for 10 minutes | 54,000 results, no wrong row | T1001, T1002 | |
@@ -49,13 +51,18 @@ Each was an independent model with its own checker. The first three tested the r
 | The operator's tools, the upgrade from the release, and the commands of the README and the guide | 1.3M results, no wrong row | T1901 to T1904 | |
 | Further columns, copies and routings | 2.2M results, no wrong row | T2001, T2003. With a remainder: T2004 | T2002 |
 | The fixes of the source and of guards | 18,000 results, and **two leaks** | T2301 to T2303 | |
-| The log's merges and repairs, and readers | 11,900 versions, no lost commit | T2101, T2102 | |
-| Restarts of engines, handshakes and returns | 139,000 results, no wrong row | T2201, T2202 | T2203, a cost without a broken promise; see the leads |
-| Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | With a remainder: T2403 | T2401, T2402 |
+| The log's merges and repairs, and readers | 11,900 versions, no lost commit | T2101. With a remainder: T2102 | |
+| Restarts of engines, handshakes and returns | 139,000 results, no wrong row | T2201 to T2203 | |
+| Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | With remainders: T2402, T2403 | T2401 |
 | Hedged fetches, paced deltas and rejections | 132,000 results, and **one removed row** | T2501, T2502 | |
+| The core at `2514a992`, against the list of promises: 36 covered and 9 in part | 1.1M results, no wrong row, and **two ways to remove a row** | T2602 to T2605 | T2601 |
+| The clients and PostgreSQL, at `2514a992` | 159,000 results, **two leaks and a false confirmation** | T2702 to T2705. With a remainder: T2701 | |
+| The operator's tools and the upgrade, at `2514a992` | 1.09M results, and **two kinds of wrong rows** beside the release | T2801, T2802 | |
+| The fixes of access, confirmations and rejections | 15,420 comparisons of policies; 1,652 calls of clients; 1,109 pipelines | T3401, T3405. With remainders: the leak T3403, and T3404 | T3402 |
+NEW_TESTERS
 
-T1101, T1201, T1202, T1301, T1401, T2001, T2102, T2201, T2202, T2303, T2403, T2501, T2502 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
-No tester has run the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301 and N1410, or `76226b97`. Nor has one run those of the demo, T1901 to T1904, U44's old bases, or any find from T2101 on.
+T1101, T1201, T1202, T1301, T1401, T2001, T2102, T2201, T2202, T2303, T2403, T2501, T2502, T2605, T2703, T2704, T3303, T3401, T3402, T3404, T3405, T3501, T3701 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
+No tester was aimed at the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301, N1410, T2705 and T3701, at `76226b97`, or at T2102's on small disks.
 Their authors reran the finders' scripts.
 
 Changed tests, and who checked them:
@@ -65,27 +72,38 @@ Changed tests, and who checked them:
 - `check_copied` no longer expects a reset, but asserts nothing about resets either. The checker of recorded histories does: it now accepts no reset after a copy.
 - **Two tests of the store's costs are looser,** by two testers: a poll may answer 150 reads instead of 50, within the earlier bytes, and neighboring keys share one request. [The reasons](store-reads.md).
 - Testers read the other tests that the work on speed, guards, recovery and the source changed, and found them as strict, apart from assertions about deleted mechanisms.
-- **T1501's test is weaker,** by a tester: a process test with PostgreSQL replaced the deterministic one, and the simulated primary's wait for its gateways has none. Nor has `wait_for_loaded_columns`.
-- No tester has checked `restore_no_revoked_access_during_the_reload_from_a_clone`, which now expects no rows during the reload; the count of adopted bases in `large_inputs.rs`, which is 2 instead of 1; or TOOL12's replaced test.
-- Six tests of the reader's deleted rules were replaced. A tester read only the names of their successors.
+- T1501's test had become weaker, and has deterministic successors again. Testers found TOOL12's replacement as strict, and the count of 2 adopted bases in `large_inputs.rs` right.
+- A tester found the successors of six tests of the reader weaker. Restoring them showed T3303, and one case is now N852's expected failure. It found `restore_no_revoked_access_during_the_reload_from_a_clone` looser in two ways, which are corrected.
+- **E11's expected failure is narrower** than its earlier test: it checks the finalization, and no longer the start.
+- **The lease tests run one at a time,** and the recorder of the PostgreSQL tests repeats a first handshake that timed out. No assertion or limit changed, but a tester calls this slightly weaker.
+- **H15's script cannot set itself up,** since gateways now avoid an engine that is slower than its replica. A copy with two slow engines of three holds. No tester has checked that copy.
+
+CI refused `2514a992`, on a host of half the usual speed: `reload_the_other_tables_after_the_slot_was_advanced_while_one_is_locked` and `apply_large_transactions_and_truncations_whole_without_a_copy` failed, without their output.
+By their positions, both timed out after they had started beside the lease tests, which then ran 73 clusters at once. **That cause is inferred.** In 170 repetitions under contention and random pauses, the only failure was such a timeout, of the recorder's
+first handshake. The real-time tests now run one per three cores.
 
 A failure of `report_a_lost_commit_of_an_unpublished_table_as_rewound` on a contended host was [a race in `up`](bugs/Q-ready-without-an-active-writer.md), which is fixed.
-On that host, `keep_the_proof_of_an_interrupted_reload` once could not connect to its database for 10 s. The real-time tests now run one per two cores, with unchanged limits.
+On that host, `keep_the_proof_of_an_interrupted_reload` once could not connect to its database for 10 s.
 
 `keep_guarantees_during_process_faults` once acknowledged commits 13 s after a fault, instead of 10. Another process was filling the disk then, and the nodes' logs show gaps of 1 to 3 s around their writes.
 
 ## Figures
 
-At [full size](full-size-after-speed.md), each figure is of one run of `13b1adcf`, on hosts that took up to half of a machine.
+At [full size](full-size-verification.md), each figure is of one run of `2514a992`; that entry has the commands. No result of 4.6 billion was wrong. **Later fixes have not run at full size.**
+The hosts took less CPU time than in the release's run. The figures in parentheses are the release's on the same machines.
 
 | Figure | Required | Released | Now | Verdict |
 | --- | --- | --- | --- | --- |
-| Engine CPU time per view | 170 µs | 500 µs | 359 µs | **Missed** |
-| Opening 2M subscriptions | 12 s | 34 s | 31 s | **Missed** |
-| All engines restart | 10 s | 54 s | 27 s | **Missed** |
-| Ten times the churn: delivery; first result | 2 s; 10 s | 3.2 s; 19 s | 0.57 s; 6.5 s | Met |
-| Three times the commits | Report; the goal is 2 s | 3.2 s | 0.58 s; 7.9 s in an earlier run | Met once |
-| A rewind of 2 s | 2 s | 7.2 s | 0.93 s | Met. The failover was not run |
+| Engine CPU time per view | 170 µs | 500 µs (403) | 358 µs | **Missed** |
+| Opening 2M subscriptions | 12 s | 34 s (27) | 22 s | **Missed** |
+| All engines restart | 10 s | 54 s | 23 s | **Missed** |
+| Ten times the churn: delivery; first result | 2 s; 10 s | 3.2 s; 19 s | 0.56 s; 3.8 s | Met |
+| Three times the commits | Report; the goal is 2 s | 3.2 s | 3.2 s; 0.58 and 7.9 s in earlier runs | Reported |
+| A rewind; a failover of 2 s | 2 s | 7.2 s; 4.4 s | 0.27 s; 0.31 s | Met |
+| A deploy reads a further column | 2 s | 25 s | 0.55 s | Met |
+| A zone is cut off: its tabs; new tabs | 10 s; 10 s | 11.7 s; 33 s | 6.0 s; 7.1 s. Commits waited 2.5 s, instead of 1.7 | Met |
+| The upgrade from the release: delivery; duration | 2 s; 30 minutes | 2.8 s; unfinished | 1.0 s; 36 minutes | Met; **missed** |
+| A cold start | 60 s | 121 s | 107 s | **Missed** |
 
 On one idle machine, these are the medians of three alternating pairs of the release and `0cc02c00`. [Benchmarks](../docs/benchmarks.md#opening-restarts-and-commit-rates) has the commands and each run.
 
@@ -108,7 +126,7 @@ so the cores of both builds exceed the earlier 2.6. No pair has measured the ste
 
 ### Promised time limits
 
-These are runs on one otherwise idle machine of 32 cores, with three seeds. The host took much CPU time in those marked †. **None has been repeated at full size.**
+These are runs on one otherwise idle machine of 32 cores, with three seeds. The host took much CPU time in those marked †.
 
 | Scenario | Required | Released | Now | Verdict |
 | --- | --- | --- | --- | --- |
@@ -119,7 +137,6 @@ These are runs on one otherwise idle machine of 32 cores, with three seeds. The 
 | A rewind; a failover of 2 s, at scale 0.25† | 2 s | Not run | 0.08, 0.04, 0.38 s; 0.09, 0.10, 0.14 s | Met |
 | A further column at scale 0.25†: unchanged queries, from a commit's arrival | 2 s | Not run | **3.3,** 1.2, 0.9 s. From the acknowledgement, at most 0.51 s | Met in two of three |
 | The same with PostgreSQL, at scale 0.05† | 2 s | 6 to 15 s | 0.17, 0.18, 0.18 s | Met |
-| `upgrade` from the release at scale 0.04, once, on a shared machine | 2 s | | 0.41 s, and one unexplained disconnect | Not settled |
 
 `rolling-restart` and `freeze-1-of-16` were not run. [Benchmarks](../docs/benchmarks.md#failures-and-upgrades) has the commands.
 
@@ -136,6 +153,12 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 | [Hedged fetches](hedged-fetches.md), [handshakes](bugs/U50-serial-handshakes.md) and [returns](bugs/U44-tabs-stay-away-from-home.md) | A slow resume can be evaluated twice. A slow handshake takes up to four sockets. Returns add up to a third to the churn |
 | N831, N852, T4 | Samples take about 3% of a saturated link. A view that saturates its gateway's link waits up to 40% longer |
 | T1802, T2301, T2302 | After a failover of PostgreSQL that loses commits, every tab keeps its rows as `stale` until the snapshot ends, and gets its reset only then. A URL with several hosts never returns to an earlier timeline |
+| T2701 | A token for which a part of a policy fails gets an error, also where PostgreSQL skips that part (T3404). Its CPU time was not measured |
+| LEAK6's role attributes | T3402: 100 new tables in any database suspend queries with policies for 0.15 s |
+| T3101, T3301 | A URL with several hosts never moves to another server with the same timeline id. A restored backup serves nothing until its reload ends |
+| T2801, T2802, LEAK11 | Queries that the two releases bind differently are refused until the finalization, which can need a deploy first. 340 lines of the release's check of guards stay until protocol 12 goes |
+| T2704 | On a stale connection, `mutate` and `waitForVersion` wait for the next update. The release's client has no such wait |
+| T2603, T2203, T2605 | Up to 16 replaced inputs keep their files for 330 s. Views and tabs can return a minute later |
 | LEAK6, U43 | 33 bytes per log record. A backlog of large transactions delayed another table by 23.5 instead of 14.6 s, in one run |
 | T705 | A Python result after 2 s of quiet takes one more round trip |
 | Plans and names | Protocol 13. `finalize-upgrade` resets, once, every query that uses a view, function or policy. Some queries and schema files are [now refused](../CHANGELOG.md#now-refused) |
@@ -153,21 +176,22 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 | [First results](first-results.md) | The giant team's slowest delivery rose from about 470 to 560 ms, for an unknown cause |
 | [The walsender's queue](walsender-queue.md) | Reads come 13 to 52 ms later while it is behind |
 
+## The scripts
+
+SCRIPTS
+
 ## Unfinished
 
 - **Speed.** [What stands in the way](full-size-after-speed.md#what-stands-in-the-way). Many changes were measured only together, or only on a shared machine, as their entries say. The normalized schema's views open no faster.
-- **Access.** The remainders of LEAK6, LEAK11, U28, U29 and E11. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md).
-- **Memory.** U36's command has not run in a cgroup. In [the last run of 30 minutes](growth.md#after-the-fixes), log servers and primaries still grew by 0.5 to 2% per cycle, and so did a restarted engine's disk, whose fix came later.
-  One of two runs with 64 MiB engines failed with 18 resets of lagging tabs across table rewrites.
-- **Source.** 26 of the 28 deployment cases hold on PostgreSQL 15, and 23 on 18. D4 fails; the others lack an extension here, or a path of the adapted script. The scenarios `postgres` and `postgres-failover` have their earlier size again (U79), and have not run at it.
-  `scripts/postgres_history` has not run since T2301's fix, and may still expect results during a reload.
+- **Access.** The remainders of T2701, LEAK6, U28, U29 and E11. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md). `EXECUTE` is not checked for operators and casts.
+- **Memory.** In cgroups of 512 MiB, U36's command had no engine killed, but timed out: on a machine with a load average of 65, the engines needed over 120 s for its import. Without cgroups they needed 60 s, and wrote ten times its bytes.
+  In [a run of 52 minutes](growth.md), the engines' allocations and the log servers' resident memory still grew by 1% per cycle, so a leak is not excluded. One of two runs with 64 MiB engines failed with 18 resets of lagging tabs across table rewrites.
+- **Source.** 27 of the 28 deployment cases hold on PostgreSQL 15, and 24 on 18. D4 fails; the others lack an extension, or assume version 15. Five of six runs of `scripts/postgres_history` hold, and the sixth showed T3103.
+  The scenarios `postgres` and `postgres-failover` have run only at scale 0.03.
 - **Recovery.** A crashed engine's views without a standby are rebuilt, which is CPU time (TIME10, C5). A deploy's changed views all open at once: unchanged queries then took 2.4 to 3.0 s on a shared machine.
-  By the code, a large log disk that a rebuild fills to within 200 MiB still waits for the horizon.
   A log server is rebuilt one file at a time, which exceeded a simulation's limit in one seed.
-- **Leads without a test.** If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s; the simulation does not show it. An engine without room for a view that is routed to it stays half busy,
-  probably since its standby is requested again after each refusal (T2203). Each hedge that wins restarts the other resumes of its view. A burst of medium deltas over 20,000 views caused 5,293 fetches.
-  One of five log servers with an old disk once kept exiting with a full disk. A finished backup may hold the horizon for 30 s. Large transactions every 3 s kept a deploy's copy unfinished for 15 s.
-  The Python client returns the `double precision` value `1e23` as a `Decimal`. A hidden tab's token may expire if its function returns the same one.
-  `COLLATE name` in a function's body is resolved on the source's path, without `USAGE`. `EXECUTE` that is revoked on a built-in function is not checked.
-  No revision covers a renamed collation, or a reverted rename of an unread column without row level security.
-  `tcp_user_timeout` may end a healthy copy that waits 10 s for a slow log.
+- **Tools.** The guide's `docker`, `kubectl` and `systemctl` commands cannot run on the test machine. The command lines inside their files have run.
+- **Leads without a test.** Engines that were cut off for 90 s at full size loaded all their inputs again, for 75 s; [that run](full-size-verification.md#observations) has more. With damaged files of an engine, resumes twice stayed unanswered for over 12 s on an overloaded machine.
+  If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s. Each hedge that wins restarts the other resumes of its view. A burst of medium deltas over 20,000 views caused 5,293 fetches.
+  One of five log servers with an old disk once kept exiting with a full disk. A finished backup may hold the horizon for 30 s. With ICU collations, revoking `lower` from the source's role stalls all queries.
+  One DNS name with the addresses of two primaries counts as one host.
