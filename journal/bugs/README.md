@@ -695,6 +695,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T3401 | fixed | [a wait on a stale connection kept later waits from sending `sync`](T3401-check-of-a-stale-version-blocks-syncs.md) |
 | T2701, T3403, T3404, T3405 | **partly fixed** | [a user whose policy fails could search hidden rows](T2701-failed-policy-reveals-matches.md) |
 | T3501 | fixed | [after a lossy failover of PostgreSQL, a reset did not name the rewind](T3501-reload-hides-the-rewind.md) |
+| T3601 | fixed | [the bases that are kept for resumes made the next deploy drop its inputs](T3601-replaced-bases-fill-the-disk.md) |
 | T2702 | fixed | [a replaced table opened the policy of another table](T2702-replaced-table-in-a-policy.md) |
 | T3001 | fixed | [`COLLATE` found another collation than PostgreSQL](T3001-collation-on-another-search-path.md) |
 | T3002 | fixed | [a built-in function ran without `EXECUTE`](T3002-revoked-built-in-function.md) |

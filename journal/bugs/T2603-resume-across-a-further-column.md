@@ -13,7 +13,7 @@ needs only their columns and indexes starts from one of them, and reads only the
 
 **Rejected.** One load for all later positions would only have halved the worst case.
 
-**Cost.** Those inputs take their previous disk space for 330 s more. A full disk frees it, but a replacement that meets the full disk [reloads its input](O1-reload-after-a-deploy.md).
+**Cost.** Those inputs take their previous disk space for 330 s more. A full disk frees it, and [a replacement then continues](T3601-replaced-bases-fill-the-disk.md).
 
 **What remains.** The log still sends all rows after a restart of the engine, for a smaller input, and for a position before the previous replacement.
 

@@ -185,7 +185,7 @@ impl EngineReplica {
         let Self { replacements, dataflow, backlog, bases, .. } = self;
         let Replacement { layout, state, .. } = replacements.inputs.get_mut(&input).expect("it is listed");
         let is_writing = matches!(state, ReplacementState::Loading(..) | ReplacementState::Writing(_));
-        if is_writing && bases.as_mut().is_some_and(|bases| bases.get_store_mut().are_writes_paused()) {
+        if is_writing && bases.as_mut().is_some_and(|bases| bases.get_store_mut().lacks_room_for_replacements()) {
             tracing::warn!(?input, "no room for a second base: dropping the input before its reload");
             self.abandon_replacement(reader, input);
             return Some(now);

@@ -42,6 +42,10 @@ impl ReplacedBases {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn remove_input(&mut self, input: InputId) {
         self.0.remove(&input);
     }

@@ -92,6 +92,8 @@ pub struct Store {
     /// The inputs whose writes and waiting reads the next poll looks at.
     runnable_inputs: BTreeSet<InputId>,
     writes_paused_until: Option<Instant>,
+    /// Whether the last pause of the writes has freed replaced bases.
+    has_freed_replaced_bases: bool,
     adoption_deadline: Option<Instant>,
     /// The bytes that all jobs have read and written, and the time of the first poll that saw this count.
     transferred_bytes: u64,
@@ -121,6 +123,7 @@ impl Store {
             reads_due_at: None,
             runnable_inputs: BTreeSet::new(),
             writes_paused_until: None,
+            has_freed_replaced_bases: false,
             adoption_deadline: None,
             transferred_bytes: 0,
             transferred_at: None,
@@ -210,6 +213,11 @@ impl Store {
     /// Returns whether writes wait for a retry, as on a full disk.
     pub fn are_writes_paused(&self) -> bool {
         self.writes_paused_until.is_some()
+    }
+
+    /// Returns whether a write has failed, and no replaced base was left to make room for its retry.
+    pub fn lacks_room_for_replacements(&self) -> bool {
+        self.are_writes_paused() && !self.has_freed_replaced_bases
     }
 
     /// Takes puts encoded by `livejoin_data::append_change`, in any order. The last row of a primary key counts.
@@ -566,7 +574,9 @@ impl Store {
         }
         tracing::warn!(%cause, "the store pauses its writes");
         self.writes_paused_until = Some(now + config.retry_delay);
-        if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        let is_disk_full = matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        self.has_freed_replaced_bases = is_disk_full && !self.catalog.replaced_bases.is_empty();
+        if is_disk_full {
             // These files only save time, and current bases need their space.
             self.journal.expire_files(now + config.journal_retention, &self.jobs);
             self.catalog.expire_old_bases(now + config.retention);

@@ -239,6 +239,29 @@ fn answer_reads_while_the_disk_is_full_and_merge_afterwards() {
 }
 
 #[test]
+fn free_the_replaced_bases_before_a_replacement_lacks_room() {
+    let mut driver = start_loaded_store();
+    let write_replacement = |driver: &mut Driver, position| {
+        assert!(driver.store.start_replacement(driver.input, &create_layout(&[BY_LIST])));
+        driver.store.add_rows(driver.input, encode_items(0..100, "b").into());
+        driver.store.finish_load(driver.input, create_version(position));
+        driver.run_jobs();
+    };
+    write_replacement(&mut driver, 2);
+    let replacement = driver.store.take_replacement(driver.input).unwrap();
+    driver.store.apply_replacement(driver.input, replacement, driver.now);
+    driver.run_for(2 * SECOND);
+    assert!(driver.store.find_replaced_layout(driver.input, 1).is_some());
+
+    driver.disk.set_full(true);
+    write_replacement(&mut driver, 3);
+    assert!(driver.store.are_writes_paused() && !driver.store.lacks_room_for_replacements());
+    assert!(driver.store.find_replaced_layout(driver.input, 1).is_none());
+    driver.run_for(driver.config.retry_delay);
+    assert!(driver.store.lacks_room_for_replacements());
+}
+
+#[test]
 fn report_a_corrupt_block() {
     let mut driver = start_loaded_store();
     driver.disk.write_range("runs-0", 20, b"corrupt").unwrap();
