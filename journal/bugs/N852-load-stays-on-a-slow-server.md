@@ -14,3 +14,14 @@ delay every long load, since a move restarts it. The same rule ends the wait of 
 
 **What remains.** A server that is less than four times slower than the others is kept, even if its feed falls behind without a bound, and all engines may read from it.
 The expected failure is `move_a_lagging_feed_within_10_s_to_a_replica_that_is_three_times_faster`.
+
+An independent review found that two tests had become weaker with the samples, since they now assumed a rate of the other replicas. Their former cases that fail are expected failures:
+
+| Case | Before the samples | Now | Test |
+| --- | --- | --- | --- |
+| A commit of 700 ms every 500 ms, and replicas twice as fast | Left after 1.1 s | Kept | `leave_a_source_that_cannot_keep_up_for_one_that_is_twice_as_fast` |
+| A commit of 2.5 s, and replicas twice as fast | Left after 400 ms | Kept | `leave_a_source_whose_commit_would_exceed_the_delivery_limit_for_one_that_is_twice_as_fast` |
+| The same, and replicas ten times as fast | Left after 400 ms | Left after 500 ms | `leave_within_400_ms_a_source_whose_commit_would_exceed_the_delivery_limit` |
+| A commit of 700 ms every second, and replicas at least five times as fast | Kept | Left, which repeats the transfer | `keep_a_source_whose_commit_takes_700_ms_to_transfer_beside_much_faster_replicas` |
+
+The last case moves to a faster server, so it is not known to delay a delivery.

@@ -666,6 +666,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2301 | fixed | [a rewind restored revoked access for a query without a guard](T2301-rewind-restores-access-without-a-guard.md) |
 | T2302 | fixed | [a slow login refusal returned the source to a former primary](T2302-slow-refusal-returns-to-a-former-primary.md) |
 | T2703 | fixed | [each wait compiled all queries, and the delay caused the next wait](T2703-each-wait-compiles-all-queries.md) |
+| T3702 | **open** | [an added unread column compiles all queries again](T3702-unread-column-compiles-all-queries.md) |
 | T3101 | fixed | [the source moved between two promoted standbys with one timeline id](T3101-siblings-share-a-timeline-id.md) |
 | T3102 | **open** | [a large fetch loses its backend while the log accepts nothing](T3102-large-fetch-outlasts-its-lease.md) |
 | T3103 | **open** | [old rows are marked up to 0.2 s late](T3103-periodic-check-marks-late.md) |
@@ -681,7 +682,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T2201, T2202 | fixed | [regressions of the return home and of parallel handshakes](T2201-return-without-a-standby.md) |
 | T2203 | fixed | [an engine without room for a view computed it again every second](T2203-refused-standby-without-a-backoff.md) |
 | T2601 | **open** | [a large answer to a resume stalls the tabs that have the view](T2601-large-resume-stalls-live-tabs.md) |
-| T2603 | fixed | [a resume from before a further column loaded its whole input](T2603-resume-across-a-further-column.md) |
+| T2603 | **partly fixed** | [a resume from before a further column loaded its whole input](T2603-resume-across-a-further-column.md) |
 | T2501 | fixed | [a hedged first result stalled the tabs that had the view](T2501-hedge-stalls-live-tabs.md) |
 | T2502 | fixed | [after a rewind, a resent rejection committed after its successor](T2502-stream-continues-after-a-lost-rejection.md) |
 | T2602 | fixed | [a rewind kept a pipeline open whose rejection had been replayed](T2602-replayed-rejection-is-not-tracked.md) |

@@ -16,5 +16,7 @@ needs only their columns and indexes starts from one of them, and reads only the
 **Cost.** Those inputs take their previous disk space for 330 s more. A full disk frees it, and [a replacement then continues](T3601-replaced-bases-fill-the-disk.md).
 
 **What remains.** The log still sends all rows after a restart of the engine, for a smaller input, and for a position before the previous replacement.
+An independent test measured 31 s for such a resume at 20 Mbit/s.
 
 **Test.** `read_only_the_changes_for_a_resume_from_before_a_further_column` in `crates/simulation`.
+The expected failure `read_only_the_changes_for_a_resume_from_before_a_further_column_after_a_restart` covers the first of the remaining cases.

@@ -15,5 +15,6 @@ Not counting the source's own delays as gaps was rejected: a role can change and
 
 **Tests.** `compile_no_query_for_a_deploy_that_only_changes_waits` and `compile_the_queries_again_only_if_the_catalog_has_changed_for_them`. No test checks that each node passes its application.
 
-**What remains.** A deploy, a copy, or a migration that changes a read table or a definition still compiles all queries, several times in series, and the stream waits for that. The wait that follows is short, and ends.
+**What remains.** A deploy, a copy, or a migration that changes a read table or a definition still compiles all queries, several times in series, and the stream waits for that:
+[T3702](T3702-unread-column-compiles-all-queries.md). The wait that follows is short, and ends.
 A source keeps up to two further compilations in memory if they differ from the deployed one.

@@ -1,4 +1,6 @@
-//! Open bugs of guards and of `schema.sql`. Each test asserts the correct behavior, and is expected to fail.
+//! Open bugs of guards, of `schema.sql` and of deploys. Each test asserts the correct behavior, and is expected to fail.
+
+use std::sync::Arc;
 
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
@@ -110,4 +112,27 @@ fn accept_a_view_whose_replaced_definition_is_not_supported() {
         CREATE OR REPLACE VIEW open_issues AS SELECT * FROM issues WHERE title <> ''";
     let query = "SELECT title FROM titles";
     assert!(is_accepted(statements, query, "", "the earlier view"), "T1104: the replaced definition is bound");
+}
+
+/// Returns how many of 20 queries of `issues` a node compiles again for a deploy that appends `statements` to the schema.
+fn count_recompiled_queries(statements: &str) -> usize {
+    let create_query = |index| format!("-- name: issue_{index}\nSELECT title FROM issues WHERE id = {index};\n");
+    let create_source = |statements: &str| ApplicationSource {
+        schema_sql: format!("{SCHEMA} {statements}"),
+        queries_sql: (0..20).map(create_query).collect::<String>() + GUARD,
+        config_toml: None,
+    };
+    let known = Application::compile(&create_source(""), None).unwrap();
+    let deployed = Application::compile(&create_source(statements), Some(&known)).unwrap();
+    let decoded = Application::decode_with(&deployed.encode(), Some(&known), |_| {}).unwrap();
+    let query_pairs = known.list_queries()[..20].iter().zip(&decoded.list_queries()[..20]);
+    query_pairs.filter(|(previous, current)| !Arc::ptr_eq(previous, current)).count()
+}
+
+#[test]
+#[should_panic(expected = "T3702: ")]
+fn compile_no_query_of_another_table_for_an_added_unread_column() {
+    assert_eq!(count_recompiled_queries(""), 0);
+    let query_count = count_recompiled_queries("ALTER TABLE projects ADD COLUMN unread int;");
+    assert_eq!(query_count, 0, "T3702: any changed table compiles all queries again");
 }

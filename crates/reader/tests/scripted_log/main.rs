@@ -797,14 +797,40 @@ fn find_source_change_time_ms(interval_ms: u64, transfer_ms: u64, rate_factor: u
 
 #[test]
 fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
-    assert_eq!(find_source_change_time_ms(1000, 700, 1), None);
+    assert_eq!([1, 2, 3].map(|rate_factor| find_source_change_time_ms(1000, 700, rate_factor)), [None; 3]);
+}
+
+#[test]
+#[should_panic(expected = "N852: a source that delivers in time is left")]
+fn keep_a_source_whose_commit_takes_700_ms_to_transfer_beside_much_faster_replicas() {
+    let change_times_ms = [5, 10, 50].map(|rate_factor| find_source_change_time_ms(1000, 700, rate_factor));
+    assert_eq!(change_times_ms, [None; 3], "N852: a source that delivers in time is left");
 }
 
 #[test]
 fn leave_a_source_whose_transfers_would_exceed_the_delivery_limit() {
-    let change_times_ms = [(5000, 2500), (500, 700)]
-        .map(|(interval_ms, transfer_ms)| find_source_change_time_ms(interval_ms, transfer_ms, 10));
-    assert_eq!(change_times_ms, [Some(500); 2]);
+    for (rate_factor, expected_time_ms) in [(5, 600), (10, 500)] {
+        let change_times_ms = [(5000, 2500), (500, 700)]
+            .map(|(interval_ms, transfer_ms)| find_source_change_time_ms(interval_ms, transfer_ms, rate_factor));
+        assert_eq!(change_times_ms, [Some(expected_time_ms); 2], "rate_factor {rate_factor}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N852: the sample delays the change of the source")]
+fn leave_within_400_ms_a_source_whose_commit_would_exceed_the_delivery_limit() {
+    let change_time_ms = find_source_change_time_ms(5000, 2500, 10).unwrap();
+    assert!(change_time_ms <= 400, "N852: the sample delays the change of the source: {change_time_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "N852: a commit exceeds the delivery limit although another source would meet it")]
+fn leave_a_source_whose_commit_would_exceed_the_delivery_limit_for_one_that_is_twice_as_fast() {
+    let change_time_ms = find_source_change_time_ms(5000, 2500, 2);
+    assert!(
+        change_time_ms.is_some_and(|time_ms| time_ms <= 400),
+        "N852: a commit exceeds the delivery limit although another source would meet it: {change_time_ms:?}"
+    );
 }
 
 #[test]

@@ -170,8 +170,9 @@ fn load_no_input_for_a_rewind_to_before_a_further_column() {
     assert_eq!(load_count, 0, "T2002: a rewind to before a further column loads its input again");
 }
 
-#[test]
-fn read_only_the_changes_for_a_resume_from_before_a_further_column() {
+/// Returns the time for a resume from before a deploy that adds a query of `column`, on a slow link to the log.
+/// If `is_restarted`, the engine restarts with its disk between the deploy and the resume.
+fn measure_resume_from_before_a_deploy(column: &str, is_restarted: bool) -> Duration {
     let simulation = &mut start_single_engine(SimulationConfig { in_memory_probability: 0.0, ..Default::default() });
     insert_issues(simulation, 1..=5 * ROW_COUNT, 1);
     restart_engine(simulation, true);
@@ -185,15 +186,33 @@ fn read_only_the_changes_for_a_resume_from_before_a_further_column() {
     let mut source = Variant::default().create_source(1);
     source.schema_sql += "ALTER TABLE issues ADD COLUMN estimate int;";
     source.queries_sql +=
-        &format!("{QUERIES_SQL}\n-- name: added\nSELECT estimate FROM issues WHERE team_id = :team_id;");
+        &format!("{QUERIES_SQL}\n-- name: added\nSELECT {column} FROM issues WHERE team_id = :team_id;");
     let create_deploy = || Request::Deploy { source: source.clone(), allowed_drops: Vec::new(), allow_breaking: true };
     simulation.writers.send_control_request(&mut simulation.cluster, create_deploy);
     simulation.run_for(10 * SECOND);
     assert_eq!(count_stale_inputs(simulation), 0);
+    if is_restarted {
+        restart_engine(simulation, false);
+    }
     limit_engine_links(simulation, simulation.cluster.list_nodes(Role::Engine).start);
     let answer = Client::resume_view(simulation, view, &tokens).wait_for_answer(simulation);
-    assert_eq!((answer.reset_count, simulation.cluster.engine_metrics.log_resumes.get()), (0, 1));
-    assert!(answer.delay <= DELIVERY_DELAY_MAX, "T2603: a resume loads the whole input: {:?}", answer.delay);
+    let log_resume_count = simulation.cluster.engine_metrics.log_resumes.get();
+    assert_eq!((answer.reset_count, log_resume_count), (0, u64::from(column == "estimate")));
+    answer.delay
+}
+
+#[test]
+fn read_only_the_changes_for_a_resume_from_before_a_further_column() {
+    let delay = measure_resume_from_before_a_deploy("estimate", false);
+    assert!(delay <= DELIVERY_DELAY_MAX, "T2603: a resume loads the whole input: {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "T2603: after a restart, a resume loads the whole input")]
+fn read_only_the_changes_for_a_resume_from_before_a_further_column_after_a_restart() {
+    let [control_delay, delay] = ["id", "estimate"].map(|column| measure_resume_from_before_a_deploy(column, true));
+    assert!(control_delay <= DELIVERY_DELAY_MAX, "{control_delay:?}");
+    assert!(delay <= DELIVERY_DELAY_MAX, "T2603: after a restart, a resume loads the whole input: {delay:?}");
 }
 
 /// Returns a simulation whose engine has started to load a further column of many issues, with a client of an unchanged query.
