@@ -10,9 +10,12 @@ Their plans also had a fixed share of each poll, which lengthened the polls of a
 
 **Fix.** A [standby partition](../standby-partitions.md) gets only what served records leave of a poll, and becomes passive after 10 s without time.
 
-**Remaining.** Two engines still [hold a lower commit rate](../standby-partitions.md#the-highest-commit-rate) than `0a24ba4`, also with their standbys stopped. That is CPU time per commit, which no
+**Remaining.** Before the work on speed, two engines [held a lower commit rate](../standby-partitions.md#the-highest-commit-rate) than `0a24ba4`, also with their standbys stopped. That is CPU time per commit, which no
 deterministic test can show: the simulation charges a fixed time per row. So it has no expected failure. In the simulation, two engines hold 810 rows per second and miss the limit at 820, with and without standbys.
-The comparison with `0a24ba4` has not run since the work on speed.
+
+[Three alternating pairs](../../docs/benchmarks.md#two-engines-against-0a24ba4) of `0a24ba4` and `927ddd30` on an idle machine did not reproduce it: both deliver within 2 s through surges of 7 s up to 96,000 commits/s.
+They do not refute it either, since neither build's engines reached that limit. At the highest rate the slowest delivery of `927ddd30` was 1.8 to 4 times that of `0a24ba4`, whose acknowledgements were slower.
+A comparison of the highest rates needs longer surges, or engines with less CPU time.
 
 **Cost.** A promotion first indexes 1 to 2 s of its partition's changes. Standbys in a partition that the engine also serves cost as much as before.
 
