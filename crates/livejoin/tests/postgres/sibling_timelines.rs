@@ -83,6 +83,26 @@ fn return_to_the_followed_host_although_a_refused_one_precedes_it() {
 }
 
 #[test]
+#[should_panic(expected = "T3801: a host without logical decoding keeps the source from the followed one")]
+fn return_to_the_followed_host_although_one_without_logical_decoding_precedes_it() {
+    let siblings = start_siblings();
+    let [other, followed] = &siblings;
+    other.server.stop("fast");
+    other.server.append_settings(&[("wal_level", "replica")]);
+    let cluster = Cluster::start(&build_url(&siblings), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    cluster.kill_source(|| {
+        other.server.resume();
+        insert_row(&followed.server, 2, 0);
+    });
+    let is_delivered = || recorder.get_rows().len() == 2;
+    cluster.wait_until("the commit is delivered or the source has tried the other host again", || {
+        is_delivered() || cluster.read_file("up.log").matches("wal_level is replica").count() >= 3
+    });
+    assert!(is_delivered(), "T3801: a host without logical decoding keeps the source from the followed one");
+}
+
+#[test]
 fn reload_from_the_same_server_through_another_host_after_the_loss_of_the_slot() {
     let database = Database::start(SCHEMA);
     let closed_port = ReservedPort::reserve(0).unwrap();
