@@ -55,15 +55,18 @@ Each was an independent model with its own checker. The first three tested the r
 | Restarts of engines, handshakes and returns | 139,000 results, no wrong row | T2201 to T2203 | |
 | Old rewinds, and deploys that wait for engines | 552,000 results, no wrong row | With remainders: T2402, T2403 | T2401 |
 | Hedged fetches, paced deltas and rejections | 132,000 results, and **one removed row** | T2501, T2502 | |
-| The core at `2514a992`, against the list of promises: 36 covered and 9 in part | 1.1M results, no wrong row, and **two ways to remove a row** | T2602 to T2605 | T2601 |
+| The core at `2514a992`, against the list of promises: 36 covered and 9 in part | 1.1M results, no wrong row, and **two ways to remove a row** | T2602, T2604, T2605. With a remainder: T2603 | T2601 |
 | The clients and PostgreSQL, at `2514a992` | 159,000 results, **two leaks and a false confirmation** | T2702 to T2705. With a remainder: T2701 | |
 | The operator's tools and the upgrade, at `2514a992` | 1.09M results, and **two kinds of wrong rows** beside the release | T2801, T2802 | |
 | The fixes of access, confirmations and rejections | 15,420 comparisons of policies; 1,652 calls of clients; 1,109 pipelines | T3401, T3405. With remainders: the leak T3403, and T3404 | T3402 |
-NEW_TESTERS
+| The fixes of engines, gateways and readers | 1.08M results, no wrong row | T3601 | |
+| The fixes of the source and the upgrade | 142,000 results, no wrong row | With a remainder: T3701 | T3702 |
+| The last check of the promises, at `dd01c082`, with both upstreams and real clients: B1 to B10 and about 55 of the others, some in part | 549,000 results, no wrong row of a query and no lost commit | | T3801 |
+| One of its leads, for 3 minutes | | | T3802, a missing row of `livejoin.mutations` |
 
 T1101, T1201, T1202, T1301, T1401, T2001, T2102, T2201, T2202, T2303, T2403, T2501, T2502, T2605, T2703, T2704, T3303, T3401, T3402, T3404, T3405, T3501, T3701 and parts of T1103, T1104 and T1801 were regressions of unreleased changes.
-No tester was aimed at the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301, N1410, T2705 and T3701, at `76226b97`, or at T2102's on small disks.
-Their authors reran the finders' scripts.
+No tester was aimed at the fixes of T501 to T503, T801, T1002, T1101, T1102, T1104, T1105, T1301, N1410 and T2705, at `76226b97`, or at T2102's on small disks.
+Their authors reran the finders' scripts. Those of T2203, T3302 and T3303 were only part of general runs. The last checker of failovers passed only after its tester had exempted resubscriptions that follow an error.
 
 Changed tests, and who checked them:
 
@@ -76,7 +79,9 @@ Changed tests, and who checked them:
 - A tester found the successors of six tests of the reader weaker. Restoring them showed T3303, and one case is now N852's expected failure. It found `restore_no_revoked_access_during_the_reload_from_a_clone` looser in two ways, which are corrected.
 - **E11's expected failure is narrower** than its earlier test: it checks the finalization, and no longer the start.
 - **The lease tests run one at a time,** and the recorder of the PostgreSQL tests repeats a first handshake that timed out. No assertion or limit changed, but a tester calls this slightly weaker.
-- **H15's script cannot set itself up,** since gateways now avoid an engine that is slower than its replica. A copy with two slow engines of three holds. No tester has checked that copy.
+- A second tester found two more of the reader's tests weaker. Their missing cases are now expected failures of N852. The expected failure of U29 is narrower, as is its bug.
+- **WRONG1's script is adapted.** It waits for a reset with the reason `query_changed`. The log now rewinds past the lost commit there, so the reason is `rewind`, and the unchanged script times out.
+  A copy that waits for `rewind` holds, and a tester found it as strict. One that accepts both reasons fails on the release.
 
 CI refused `2514a992`, on a host of half the usual speed: `reload_the_other_tables_after_the_slot_was_advanced_while_one_is_locked` and `apply_large_transactions_and_truncations_whole_without_a_copy` failed, without their output.
 By their positions, both timed out after they had started beside the lease tests, which then ran 73 clusters at once. **That cause is inferred.** In 170 repetitions under contention and random pauses, the only failure was such a timeout, of the recorder's
@@ -121,7 +126,7 @@ so the cores of both builds exceed the earlier 2.6. No pair has measured the ste
 | Other figures | Required | Before | Now | Verdict | Method |
 | --- | --- | --- | --- | --- | --- |
 | TIME10: slowest delivery after the kill | 10 s | Not within 65 s; 24, 22 and 38 s with `e8f9d4ea` | 23, 23 and 44 s with `a4137640`, each after the load had ended | **Missed** | [TIME10](bugs/TIME10-overload-outlasts-its-cause.md) |
-| The highest commit rate of two engines | That of `0a24ba4` | Below it | Below it, in single runs on a shared machine | **Missed** | [Standbys](standby-partitions.md#the-highest-commit-rate) |
+| The highest commit rate of two engines | That of `0a24ba4` | Below it | Both hold 96,000 commits/s, where the slowest delivery takes 0.40 to 0.64 s against 0.14 to 0.24. Neither limit was reached | **Not shown** | [Standbys](standby-partitions.md#the-highest-commit-rate) |
 | A PostgreSQL backlog across a veth pair: boards; normalized | Report; the goal is 60,000; 50,000 | 16,500 to 25,000; 14,100 to 15,500 | 51,000 to 53,000; 33,800 to 34,700 | Reported | [The walsender](walsender-queue.md) |
 
 ### Promised time limits
@@ -136,9 +141,11 @@ These are runs on one otherwise idle machine of 32 cores, with three seeds. The 
 | `freeze-1-of-3`† | 1 s | 0.6 to 0.8 s | 0.57, 0.63, 0.55 s | Met |
 | A rewind; a failover of 2 s, at scale 0.25† | 2 s | Not run | 0.08, 0.04, 0.38 s; 0.09, 0.10, 0.14 s | Met |
 | A further column at scale 0.25†: unchanged queries, from a commit's arrival | 2 s | Not run | **3.3,** 1.2, 0.9 s. From the acknowledgement, at most 0.51 s | Met in two of three |
-| The same with PostgreSQL, at scale 0.05† | 2 s | 6 to 15 s | 0.17, 0.18, 0.18 s | Met |
+| `rolling-restart`, from a commit's arrival | 2 s | | 0.13, 0.14, 0.14 s, at `927ddd30` | Met |
+| `freeze-1-of-16 --duration 40`† | 1 s | 0.82 s | 0.74, 0.75, 0.77 s, at `927ddd30`. From a commit's arrival 0.9, 2.2, 1.8 s, with 124, 3 and 20 unexplained disconnects | Met |
+| The further column with PostgreSQL, at scale 0.05† | 2 s | 6 to 15 s | 0.17, 0.18, 0.18 s | Met |
 
-`rolling-restart` and `freeze-1-of-16` were not run. [Benchmarks](../docs/benchmarks.md#failures-and-upgrades) has the commands.
+[Benchmarks](../docs/benchmarks.md#failures-and-upgrades) has the commands.
 
 ## What the fixes cost
 
@@ -147,6 +154,7 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 | Fix | Cost |
 | --- | --- |
 | The fixes of recovery, tools and the source, together | None at `peak` with scale 0.4, in three alternating pairs of `e8f9d4ea` and `a4137640`: 6.8 and 6.6 cores, a p99 of 5.6 ms in both, and 9.8 and 9.2 ms for acknowledgements. Opening took 8.9 and 9.4 s, within the spread |
+| The last fixes, together | None that shows at `peak` with scale 0.4, in three alternating pairs of `2514a992` and `927ddd30`: 8.1 and 7.2 cores, a p99 of 6.1 and 5.7 ms, and 10.0 and 10.4 s to open the tabs. Single runs differ by more |
 | [Further columns](further-columns.md) | A deploy waits for the slowest engine's load, and answers 1 to 2 s later |
 | [U49](bugs/U49-rolling-restart-moves-partitions.md), T6 | A removed engine's partitions have one replica for 30 s longer. An engine is ready at least 3 s later, and a last gateway stops 2 s later |
 | [Incremental merges](incremental-merges.md) | Log format 5. Under overwrites of one large stream, commit p99 rose from 41 to 79 ms on a shared machine, with overlapping ranges |
@@ -178,13 +186,25 @@ Three alternating pairs showed no cost of the fixes of access, memory and the so
 
 ## The scripts
 
-SCRIPTS
+These ran together on one machine, on an optimized build without LTO of `dd01c082`. Later commits change only tests and documents.
+
+| Scripts | Result |
+| --- | --- |
+| `limits/run.py`, with both other binaries | 88 of 89 hold. WRONG1 holds only as the adapted copy above |
+| `run.py` | 120 of 120 hold. On `2514a992`, under a higher load, H15 once failed to set itself up, and H36's deploy once exceeded its 10 s per attempt |
+| `cases/run`; `wrong_answers.py`; `released_data.py` | 53 of 53; 29 of 29; holds |
+| `deployment_cases.py` | 27 of 28 hold. D4 is open |
+| The two histories of `limits/core`, seeds 9411 to 9413 | All six hold |
+| `history/random_history.py`, the same seeds | Two hold. **Seed 9412 reported one transaction as valid but rejected,** and nothing else |
+
+That record was not kept. Six shorter runs of its seed, and five with frequent rewinds, did not repeat it. **Its cause is not confirmed.** It fits a [stored rejection](bugs/T1-resent-rejection-commits-late.md), which that checker does not model:
+a rewind discards a pipelined transaction, its successor is rejected, both answers are lost, and the resend commits the first and repeats the rejection. The checker found no missing commit and no wrong result in that run.
 
 ## Unfinished
 
 - **Speed.** [What stands in the way](full-size-after-speed.md#what-stands-in-the-way). Many changes were measured only together, or only on a shared machine, as their entries say. The normalized schema's views open no faster.
 - **Access.** The remainders of T2701, LEAK6, U28, U29 and E11. A query's joins and optional claims still have rules of their own, beside [the proof of guards](guard-proofs.md). `EXECUTE` is not checked for operators and casts.
-- **Memory.** In cgroups of 512 MiB, U36's command had no engine killed, but timed out: on a machine with a load average of 65, the engines needed over 120 s for its import. Without cgroups they needed 60 s, and wrote ten times its bytes.
+- **Memory.** [U36](bugs/U36-small-engines-exceed-budget.md)'s command passes in cgroups on an idle machine, but its engines write ten times the bytes of its import.
   In [a run of 52 minutes](growth.md), the engines' allocations and the log servers' resident memory still grew by 1% per cycle, so a leak is not excluded. One of two runs with 64 MiB engines failed with 18 resets of lagging tabs across table rewrites.
 - **Source.** 27 of the 28 deployment cases hold on PostgreSQL 15, and 24 on 18. D4 fails; the others lack an extension, or assume version 15. Five of six runs of `scripts/postgres_history` hold, and the sixth showed T3103.
   The scenarios `postgres` and `postgres-failover` have run only at scale 0.03.
@@ -194,4 +214,4 @@ SCRIPTS
 - **Leads without a test.** Engines that were cut off for 90 s at full size loaded all their inputs again, for 75 s; [that run](full-size-verification.md#observations) has more. With damaged files of an engine, resumes twice stayed unanswered for over 12 s on an overloaded machine.
   If both engines crash just after a deploy has reloaded a table, 3 of 25 rounds took 7 s. Each hedge that wins restarts the other resumes of its view. A burst of medium deltas over 20,000 views caused 5,293 fetches.
   One of five log servers with an old disk once kept exiting with a full disk. A finished backup may hold the horizon for 30 s. With ICU collations, revoking `lower` from the source's role stalls all queries.
-  One DNS name with the addresses of two primaries counts as one host.
+  One DNS name with the addresses of two primaries counts as one host. A source that is killed just after a reload causes a second reset.

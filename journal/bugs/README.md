@@ -673,6 +673,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../../do
 | T3104 | **open** | [large updates that saturate the source keep a deploy waiting](T3104-large-updates-delay-a-deploy.md) |
 | T3701 | fixed | [the source never returned to the followed host behind a refused one](T3701-refused-host-precedes-the-followed-one.md) |
 | T3801 | open | [an earlier host of the URL can still block the source](T3801-earlier-host-blocks-the-source.md) |
+| T3802 | open | [a restore with PostgreSQL drops the id of the backup's last commit](T3802-restore-drops-the-last-mutation.md) |
 | T1401 | fixed | [results showed a discarded commit after a rewind during a reload](T1401-records-overtake-a-deferred-rewind.md) |
 | T2101 | fixed | [the repair of one data file filled the disk with duplicates](T2101-repair-duplicates-intact-parts.md) |
 | T2102 | **partly fixed** | [a replaced log server stopped fetching parts that fitted](T2102-repair-flushes-a-large-file.md) |

@@ -268,6 +268,50 @@ fn serve_no_revoked_rows_from_a_restored_backup_of_postgres() {
 }
 
 #[test]
+#[should_panic(expected = "T3802: the reload after a restore drops the id of a surviving commit")]
+fn list_the_last_mutation_of_a_restored_backup_of_postgres() {
+    const CLIENT_ID: &str = "00000000-0000-4000-8000-000000000001";
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    database.connect().batch_execute(SCHEMA).unwrap();
+    let execute_sql =
+        |sql: &str| std::thread::scope(|scope| _ = scope.spawn(|| database.connect().batch_execute(sql).unwrap()));
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        fs::write(cluster.get_path("queries.sql"), "-- name: notes\nSELECT id FROM notes ORDER BY id;").unwrap();
+        let mut source = spawn_source(&cluster, &database);
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        let wait_for_rows = async |cluster: &Cluster, expected_rows: Value| {
+            let has_rows = async || run_query(cluster, json!({"query": "notes"})).await["rows"] == expected_rows;
+            wait_until("the query has the rows of the database", has_rows).await;
+        };
+        let request = json!({"query": "livejoin.mutations", "params": {"client_id": CLIENT_ID}});
+        let count_mutations =
+            async |cluster: &Cluster| run_query(cluster, request.clone()).await["rows"].as_array().unwrap().len();
+        wait_for_rows(&cluster, json!([])).await;
+        execute_sql(&format!(
+            "SELECT pg_logical_emit_message(true, 'livejoin.mutation', '{CLIENT_ID}:1'); INSERT INTO notes VALUES (8, 1)"
+        ));
+        wait_for_rows(&cluster, json!([[8]])).await;
+        assert_eq!(count_mutations(&cluster).await, 1);
+        cluster.run_command("backup --output=backup").await.unwrap();
+        execute_sql("INSERT INTO notes VALUES (9, 1)");
+        wait_for_rows(&cluster, json!([[8], [9]])).await;
+
+        source.kill().await.unwrap();
+        for name in ["engine-0", "gateway-0"] {
+            cluster.stop_node(name, Signal::KILL).await;
+        }
+        cluster.replace_log().await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        let _source = spawn_source(&cluster, &database);
+        wait_for_rows(&cluster, json!([[8], [9]])).await;
+        let mutation_count = count_mutations(&cluster).await;
+        assert_eq!(mutation_count, 1, "T3802: the reload after a restore drops the id of a surviving commit");
+    });
+}
+
+#[test]
 fn restore_a_released_backup_from_a_pipe() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[]).await;
